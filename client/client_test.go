@@ -177,13 +177,14 @@ func (c *fakeCluster) holdOutcomes() (resume func()) {
 }
 
 // fillWindow adds to calls batches of refused requests, which need no arithmetic, and returns one.
-// The window exceeds a batch if the first ping was slow.
+// The batch fits one envelope, and so waits in the same queue as a single request.
 func (c *fakeCluster) fillWindow(calls *sync.WaitGroup) []Request {
-	requests := make([]Request, MaxBatchSize)
+	requests := make([]Request, 512)
 	for i := range requests {
 		requests[i] = Request{fmt.Sprint(i), "absent", []byte("payout")}
 	}
-	for sentCount := float64(MaxBatchSize); ; sentCount += MaxBatchSize {
+	waitUntil(c.t, "the client has a grant", func() bool { return c.readMetric("custody_client_request_limit") > 0 })
+	for sentCount := len(requests); ; sentCount += len(requests) {
 		ctx, cancel := context.WithCancel(c.t.Context())
 		calls.Go(func() {
 			defer cancel()
@@ -192,14 +193,11 @@ func (c *fakeCluster) fillWindow(calls *sync.WaitGroup) []Request {
 			}
 		})
 		isWaiting := func() bool { return c.readMetric("custody_client_waiting_requests") > 0 }
-		waitUntil(c.t, "the batch is admitted or waits", func() bool { return isWaiting() || c.readMetric("custody_client_in_flight_requests") == sentCount })
+		waitUntil(c.t, "the batch is admitted or waits", func() bool { return isWaiting() || c.readMetric("custody_client_in_flight_requests") == float64(sentCount) })
 		if isWaiting() {
 			cancel()
 			waitUntil(c.t, "the batch has left", func() bool { return !isWaiting() })
-			if c.readMetric("custody_client_in_flight_requests") >= c.readMetric("custody_client_request_limit") {
-				return requests
-			}
-			sentCount = c.readMetric("custody_client_in_flight_requests") // The batch waited for a quorum.
+			return requests
 		}
 	}
 }
@@ -216,7 +214,7 @@ func TestOverloadedCallSendsNothing(t *testing.T) {
 
 	// These batches exceed the bound of the queue, which then refuses its oldest call.
 	ctx, cancel := context.WithCancel(t.Context())
-	for range 9 {
+	for range 257 {
 		waitingCalls.Go(func() { _, _ = c.client.SignBatch(ctx, requests) })
 	}
 	result := <-refused

@@ -49,6 +49,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [The SDK's engine, and admission in a stall](sdk-engine.md)
 - [Several clients on one cluster](several-clients.md)
 - [One base latency, and overload on slow links](admission-window.md)
+- [The parties grant credits](credits.md)
 - [Speed and overload of the clients](client-speed.md)
 - [The gateway, verification and reconciliation](gateway-speed.md)
 - [Callers that time out and retry](gateway-retries.md)

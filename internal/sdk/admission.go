@@ -5,62 +5,53 @@ import (
 	"slices"
 	"time"
 
+	"github.com/purlane/custody/internal/network/credit"
 	"github.com/purlane/custody/internal/protocol"
 )
 
 const (
-	// bytesPerCost is the message size that weighs as much as one more request.
-	bytesPerCost     = 1024
 	maxInFlightBytes = 128 << 20
-	// maxCallCost is the cost of the largest call of typical payouts.
-	maxCallCost = 15000
-	// stallCreditFactor allows for a capacity that is known only as the recent demand.
-	stallCreditFactor = 1.25
-	// While half of the window is in use, reads get 1/readShareDivisor of the capacity, except in a stall,
-	// and may be ahead of that rate by maxReadBurst.
-	readShareDivisor = 128
-	maxReadBurst     = 50 * time.Millisecond
+
+	// maxAnswerGap is the time without an answer after which the cluster is stalled.
+	maxAnswerGap = 500 * time.Millisecond
+	// A queue is overloaded once it has grown for overloadDuration. Its calls then wait for at most maxOverloadWait.
+	overloadDuration = 1200 * time.Millisecond
+	maxOverloadWait  = 100 * time.Millisecond
+	overloadMemory   = 5 * time.Second
 )
 
-// maxWaitingLoad bounds the waiters of one priority. It holds ten seconds of payouts
-// at 12,000 a second.
-var maxWaitingLoad = load{1 << 17, 128 << 20}
+// maxWaitingLoad bounds the memory of the waiters of one class.
+var maxWaitingLoad = load{requestCount: 1 << 17, byteCount: 128 << 20}
 
-// load is an amount of work.
-type load struct{ requestCount, byteCount int }
+// A callClass has its own queue, so that the calls of one class cause no refusal in another.
+type callClass int
 
-func (l load) addLoad(other load) load {
-	return load{l.requestCount + other.requestCount, l.byteCount + other.byteCount}
-}
-
-func (l load) subtractLoad(other load) load {
-	return load{l.requestCount - other.requestCount, l.byteCount - other.byteCount}
-}
-
-func (l load) exceedsLimit(limit load) bool {
-	return l.requestCount > limit.requestCount || l.byteCount > limit.byteCount
-}
-
-// getCost returns the work in units of a request with a typical payout message.
-func (l load) getCost() float64 {
-	return 0.7 * (float64(l.requestCount) + float64(l.byteCount)/bytesPerCost)
-}
-
-// priority orders the calls that wait for admission.
-type priority int
-
+// The classes are admitted in this order.
 const (
-	priorityWrite priority = iota
-	// priorityRead is paced once half of the window is in use.
-	priorityRead
-	priorityCount
+	// classWrite is a call that fits targetEnvelopeLoad. Only such calls share an envelope.
+	classWrite callClass = iota
+	classLargeWrite
+	classRead
+	classCount
 )
 
-func (c *call) getPriority() priority {
-	if c.kind == protocol.KindLookups || c.kind == protocol.KindAllowances {
-		return priorityRead
+// A call is admitted while all calls in flight take less than the fraction total of the grant,
+// or those of its class less than reserved.
+var grantFractions = [classCount]struct{ total, reserved float64 }{
+	classWrite:      {1, 1.0 / 2},
+	classLargeWrite: {1, 1.0 / 2},
+	classRead:       {1.0 / 2, 1.0 / 128},
+}
+
+func (c *call) getClass() callClass {
+	switch {
+	case c.kind == protocol.KindLookups || c.kind == protocol.KindAllowances:
+		return classRead
+	case c.load.exceedsLimit(targetEnvelopeLoad):
+		return classLargeWrite
+	default:
+		return classWrite
 	}
-	return priorityWrite
 }
 
 // A verdict ends a call's wait for admission.
@@ -73,99 +64,100 @@ const (
 	verdictExpired
 )
 
-// waitQueue holds the waiters of one priority.
+// waitQueue holds the calls of one class.
 type waitQueue struct {
 	waiters list.List // of *call, oldest first
-	load    load
+	// load is that of the waiters, and inFlight that of the admitted calls.
+	load, inFlight load
 	// largeCalls holds the waiters that exceed targetEnvelopeLoad, so maxWaitingLoad allows about 500.
 	largeCalls []*call
-	// excess is the cost by which arrivals exceeded answers. A stall counts as answering at
-	// stallCreditFactor times the capacity, so the rest of the queue is its backlog.
+	// excess is the cost by which arrivals have exceeded answers while there was no spare capacity. The
+	// rest of the queue is the backlog of a stall, or waits for the grant to grow.
 	excess float64
-	// growingSince is zero unless getGrowth is above a quarter of the window.
-	growingSince time.Time
+	// growthDuration is how long the queue has been growing without spare capacity.
+	growthDuration time.Duration
 	// overloadedAt is the time of the latest refusal for overload.
 	overloadedAt time.Time
 	// hasExpiredCall is set from the expiry of a call until the queue is empty.
 	hasExpiredCall bool
 }
 
-// admission bounds the work in flight to a window, and queues the other calls.
+// admission bounds the work in flight to the parties' grant, and queues the other calls.
 //
-// A queue forms for two reasons. In a stall the cluster answers nothing, and will
-// drain the backlog afterwards: its calls wait for as long as their callers do, and
-// the oldest goes first. Under overload calls arrive faster than the cluster can answer.
-// Then the newest goes first, so that admitted calls have hardly waited, and if the
-// growth persists, the others are refused. The newest also goes first after a stall in
-// which calls have expired: draining that backlog in order would make all new calls late.
+// The oldest call goes first, and waits for as long as its caller does, unless the queue
+// grows although the parties are saturated. Then the newest goes first, so that admitted calls have hardly
+// waited, and if the growth persists, the others are refused. The newest also goes first after a
+// stall in which calls have expired: draining that backlog in order would make all new calls late.
 //
 // It reads no clock, and is not safe for concurrent use.
 type admission struct {
 	maxWait time.Duration
-	// hasQuorum is whether five parties are ready. No call is admitted without them.
-	hasQuorum bool
+	// grant is zero unless five parties are ready. No call is admitted without them.
+	grant credit.Grant
 	// isRecovering is whether the quorum depends on a party that was absent a moment ago.
 	isRecovering bool
+	// envelopeCount envelopes are in flight.
+	envelopeCount int
 	// hasMessageBacklog is whether the messages of admitted lookups wait for the links. No read is admitted then.
 	hasMessageBacklog bool
 
-	window   window
-	inFlight load
-	// answeredAt is the time of the latest answer, or when the Engine became busy.
-	answeredAt time.Time
-	// decidedAt is the time of the latest call of decideCalls.
-	decidedAt time.Time
-	// readsPacedUntil is when the reads that were admitted beyond half of the window have had their share.
-	readsPacedUntil time.Time
-	queues          [priorityCount]waitQueue
+	// answeredAt is the time of the latest answer, and decidedAt that of the latest call of decideCalls.
+	answeredAt, decidedAt time.Time
+	queues                [classCount]waitQueue
 	// decided holds the calls whose verdicts decideCalls has not yet returned.
 	decided []*call
 }
 
-// hasRoom ignores the size of the call, so that a large one is never refused for its
-// own size. Without overload, the large calls of a file may together fill as much as
-// a single call could.
-func (a *admission) hasRoom(now time.Time, candidate *call) bool {
-	if a.hasMessageBacklog && candidate.getPriority() == priorityRead {
+func (a *admission) getInFlight() (total load) {
+	for class := range classCount {
+		total = total.addLoad(a.queues[class].inFlight)
+	}
+	return total
+}
+
+func (a *admission) getWaiting() (total load) {
+	for class := range classCount {
+		total = total.addLoad(a.queues[class].load)
+	}
+	return total
+}
+
+// getSpentCredits returns the cost of the work in flight.
+func (a *admission) getSpentCredits() float64 {
+	return a.getInFlight().getCost() + float64(a.envelopeCount*credit.EnvelopeCost)
+}
+
+// hasRoom ignores the size of the next call, so that a large one is never refused for its own size. While there is
+// spare capacity, the large calls of a file may together take as much as a single call could.
+func (a *admission) hasRoom(now time.Time, class callClass) bool {
+	if a.grant.Limit == 0 || a.getInFlight().byteCount >= maxInFlightBytes || class == classRead && a.hasMessageBacklog {
 		return false
 	}
-	limit := a.window.getSize(now)
-	if candidate.load.requestCount >= targetEnvelopeLoad.requestCount && !a.window.isSaturated(now) {
-		limit = max(limit, maxCallCost)
+	queue, fractions := &a.queues[class], grantFractions[class]
+	totalLimit := fractions.total * a.grant.Limit
+	if class == classLargeWrite && !a.lacksCapacity(now, class) && !a.isOverloaded(now, queue) {
+		totalLimit = max(totalLimit, credit.MaxCallCost)
 	}
-	hasReadShare := candidate.getPriority() == priorityRead && !a.isStalled(now) && a.readsPacedUntil.Sub(now) <= maxReadBurst
-	fitsWindow := a.inFlight.getCost()*float64(1+candidate.getPriority()) < limit
-	return a.hasQuorum && !now.Before(a.window.pacedUntil) && (fitsWindow || hasReadShare) && a.inFlight.byteCount < maxInFlightBytes
+	return a.getSpentCredits() < totalLimit || queue.inFlight.getCost() < fractions.reserved*a.grant.Limit
 }
 
-func (a *admission) isStalled(now time.Time) bool {
-	return !a.hasQuorum || a.isRecovering || a.inFlight.requestCount > 0 && now.Sub(a.answeredAt) > a.window.getDuration()/2
+// lacksCapacity reports whether the waiters of class wait for capacity, and not for the end of a stall or for a
+// larger grant. Reads that wait beside answered calls do, because the grant does not grow for them.
+func (a *admission) lacksCapacity(now time.Time, class callClass) bool {
+	return !a.isRecovering && (a.grant.IsSaturated || class == classRead && now.Sub(a.answeredAt) < maxAnswerGap)
 }
 
-// hasExcess reports whether writes arrive faster than the cluster can answer them.
-func (a *admission) hasExcess(now time.Time) bool {
-	writes := &a.queues[priorityWrite]
-	return !writes.growingSince.IsZero() || a.isOverloaded(now, writes)
-}
-
-// isBacklogged reports whether calls wait for the cluster's capacity, and not for the end of a stall.
+// isBacklogged reports whether writes wait for the cluster's capacity.
 func (a *admission) isBacklogged(now time.Time) bool {
-	return a.countWaiting() > 0 && !a.isStalled(now) || a.hasExcess(now)
+	return slices.ContainsFunc([]callClass{classWrite, classLargeWrite}, func(class callClass) bool {
+		queue := &a.queues[class]
+		return queue.waiters.Len() > 0 && a.lacksCapacity(now, class) || a.isOverloaded(now, queue)
+	})
 }
 
-func (a *admission) admitCall(now time.Time, admitted *call) {
-	if a.inFlight.requestCount == 0 {
-		a.answeredAt = now
-	}
-	if admitted.getPriority() == priorityRead && 2*a.inFlight.getCost() >= a.window.getSize(now) {
-		seconds := readShareDivisor * admitted.load.getCost() / a.window.getCapacity(now)
-		a.readsPacedUntil = now.Add(max(a.readsPacedUntil.Sub(now), 0) + time.Duration(seconds*float64(time.Second)))
-	}
-	a.inFlight = a.inFlight.addLoad(admitted.load)
-	admitted.ticket = a.window.issueTicket(now, admitted, a.inFlight)
-	if a.window.isSaturated(now) || a.hasExcess(now) {
-		a.window.paceCall(now, admitted.load.getCost())
-	}
+func (a *admission) admitCall(admitted *call) {
+	queue := &a.queues[admitted.getClass()]
+	queue.inFlight = queue.inFlight.addLoad(admitted.load)
 	a.recordVerdict(admitted, verdictAdmitted)
 }
 
@@ -178,15 +170,18 @@ func (a *admission) recordVerdict(decided *call, given verdict) {
 // enqueueCall gives arrived its verdict at this or a later call of decideCalls. The
 // load of an admitted call must be released.
 func (a *admission) enqueueCall(now time.Time, arrived *call) {
-	queue := &a.queues[arrived.getPriority()]
-	if queue.waiters.Len() == 0 && a.hasRoom(now, arrived) {
-		a.admitCall(now, arrived)
+	class := arrived.getClass()
+	queue := &a.queues[class]
+	if queue.waiters.Len() == 0 && a.hasRoom(now, class) {
+		a.admitCall(arrived)
 		return
 	}
 	arrived.element = queue.waiters.PushBack(arrived)
 	queue.load = queue.load.addLoad(arrived.load)
-	queue.excess += arrived.load.getCost()
-	if arrived.load.exceedsLimit(targetEnvelopeLoad) {
+	if a.lacksCapacity(now, class) {
+		queue.excess += arrived.load.getCost()
+	}
+	if class == classLargeWrite {
 		queue.largeCalls = append(queue.largeCalls, arrived)
 	}
 }
@@ -196,85 +191,84 @@ func (a *admission) withdrawCall(removed *call) {
 	if removed.element == nil {
 		return
 	}
-	queue := &a.queues[removed.getPriority()]
+	queue := &a.queues[removed.getClass()]
 	queue.waiters.Remove(removed.element)
 	removed.element = nil
-	if removed.load.exceedsLimit(targetEnvelopeLoad) {
+	if removed.getClass() == classLargeWrite {
 		queue.largeCalls = slices.DeleteFunc(queue.largeCalls, func(large *call) bool { return large == removed })
 	}
 	queue.load = queue.load.subtractLoad(removed.load)
 	queue.excess = min(queue.excess, queue.load.getCost())
 	if queue.waiters.Len() == 0 {
-		queue.growingSince, queue.hasExpiredCall = time.Time{}, false
+		queue.hasExpiredCall = false
 	}
 }
 
-// releaseLoad ends admitted work. answered is the ticket of one of its calls, or nil
-// if the cluster did not answer it.
-func (a *admission) releaseLoad(now time.Time, done load, answered *ticket) {
-	a.inFlight = a.inFlight.subtractLoad(done)
-	if answered != nil {
-		queue := &a.queues[answered.rank]
-		queue.excess = max(queue.excess-done.getCost(), 0)
-		a.answeredAt = now
-		writes := &a.queues[priorityWrite]
-		a.window.recordAnswer(now, done.getCost(), *answered, demand{
-			inFlight: a.inFlight.addLoad(done), hasWaiters: writes.waiters.Len() > 0, isOverloaded: a.isOverloaded(now, writes),
-		})
+// releaseLoad ends admitted work. isAnswered means that the cluster has answered it.
+func (a *admission) releaseLoad(now time.Time, class callClass, done load, isAnswered bool) {
+	queue := &a.queues[class]
+	queue.inFlight = queue.inFlight.subtractLoad(done)
+	if isAnswered {
+		queue.excess, a.answeredAt = max(queue.excess-done.getCost(), 0), now
 	}
+}
+
+func (a *admission) measureGrowth(now time.Time, class callClass) {
+	if queue := &a.queues[class]; !a.isGrowing(queue) {
+		queue.growthDuration = 0
+	} else if a.lacksCapacity(now, class) {
+		queue.growthDuration += now.Sub(a.decidedAt)
+	}
+}
+
+func (a *admission) isGrowing(queue *waitQueue) bool { return queue.getGrowth() > a.grant.Limit/4 }
+
+// isOverloaded reports whether queue has grown for overloadDuration, or has refused a call for overload within that
+// time. Within overloadMemory, any growth continues the overload.
+func (a *admission) isOverloaded(now time.Time, queue *waitQueue) bool {
+	sinceOverload := now.Sub(queue.overloadedAt)
+	return sinceOverload < overloadDuration || a.isGrowing(queue) && (queue.growthDuration > overloadDuration || sinceOverload < overloadMemory)
 }
 
 // decideCalls returns the calls that have a new verdict. It must be called after the
 // other methods, and periodically while calls wait.
 func (a *admission) decideCalls(now time.Time) (decided []*call) {
-	if a.isRecovering {
-		a.window.forgetLateRounds()
-	}
-	for rank := range priorityCount {
-		queue := &a.queues[rank]
-		a.measureGrowth(now, queue)
-		a.admitWaiters(now, queue)
-		a.refuseWaiters(now, queue)
+	for class := range classCount {
+		a.measureGrowth(now, class)
+		a.admitWaiters(now, class)
+		a.refuseWaiters(now, &a.queues[class])
 	}
 	decided, a.decided, a.decidedAt = a.decided, nil, now
 	return decided
 }
 
-// countWaiting returns the number of requests in the queues.
-func (a *admission) countWaiting() int {
-	return a.queues[priorityWrite].load.requestCount + a.queues[priorityRead].load.requestCount
-}
-
 func (a *admission) listWaiting() (calls []*call) {
-	for rank := range priorityCount {
-		for element := a.queues[rank].waiters.Front(); element != nil; element = element.Next() {
+	for class := range classCount {
+		for element := a.queues[class].waiters.Front(); element != nil; element = element.Next() {
 			calls = append(calls, element.Value.(*call))
 		}
 	}
 	return calls
 }
 
-func (a *admission) admitWaiters(now time.Time, queue *waitQueue) {
-	for queue.waiters.Len() > 0 {
-		next := queue.getOldest()
-		if !queue.growingSince.IsZero() || queue.hasExpiredCall {
-			next = queue.waiters.Back().Value.(*call)
+func (a *admission) admitWaiters(now time.Time, class callClass) {
+	queue := &a.queues[class]
+	for queue.waiters.Len() > 0 && a.hasRoom(now, class) {
+		next := queue.waiters.Front()
+		if a.isGrowing(queue) || a.isOverloaded(now, queue) || queue.hasExpiredCall {
+			next = queue.waiters.Back()
 		}
-		if !a.hasRoom(now, next) {
-			return
-		}
-		a.admitCall(now, next)
+		a.admitCall(next.Value.(*call))
 	}
 }
 
-// refuseWaiters enforces maxWait and maxWaitingLoad. Under overload it also refuses
-// the calls that have waited for a sixth of the window's duration.
+// refuseWaiters enforces maxOverloadWait, maxWait and maxWaitingLoad.
 func (a *admission) refuseWaiters(now time.Time, queue *waitQueue) {
 	isOverloaded := a.isOverloaded(now, queue)
 	for queue.waiters.Len() > 0 {
-		oldest := queue.getOldest()
+		oldest := queue.waiters.Front().Value.(*call)
 		switch age := now.Sub(oldest.arrivedAt); {
-		case isOverloaded && age > a.window.getDuration()/6:
+		case isOverloaded && age > maxOverloadWait:
 			queue.overloadedAt = now
 			a.recordVerdict(oldest, verdictOverloaded)
 		case age > a.maxWait:
@@ -287,32 +281,6 @@ func (a *admission) refuseWaiters(now time.Time, queue *waitQueue) {
 		}
 	}
 }
-
-// measureGrowth does not count the time of a recovery as growth.
-func (a *admission) measureGrowth(now time.Time, queue *waitQueue) {
-	if a.isStalled(now) {
-		queue.excess = max(queue.excess-stallCreditFactor*a.window.getDrainRate(now)*now.Sub(a.decidedAt).Seconds(), 0)
-	}
-	if queue.getGrowth() <= a.window.getSize(now)/4 {
-		queue.growingSince = time.Time{}
-	} else if queue.growingSince.IsZero() || a.isRecovering {
-		queue.growingSince = now
-	}
-}
-
-// isOverloaded reports whether the queue has grown for two window durations, or by
-// four windows, or was overloaded within the last duration.
-// Within four durations of an overload, any growth counts as its continuation.
-func (a *admission) isOverloaded(now time.Time, queue *waitQueue) bool {
-	duration, sinceOverload := a.window.getDuration(), now.Sub(queue.overloadedAt)
-	if queue.growingSince.IsZero() {
-		return sinceOverload < duration
-	}
-	maxBurstCost := 4 * a.window.getClusterCapacity(now) * duration.Seconds()
-	return sinceOverload < 4*duration || now.Sub(queue.growingSince) > 2*duration || queue.getGrowth() > maxBurstCost
-}
-
-func (q *waitQueue) getOldest() *call { return q.waiters.Front().Value.(*call) }
 
 // getGrowth returns the excess besides the largest call, which is no overload by itself.
 func (q *waitQueue) getGrowth() float64 {

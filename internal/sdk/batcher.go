@@ -23,9 +23,9 @@ const (
 var (
 	// targetEnvelopeLoad is small enough that the envelopes of a large call
 	// overlap in the cluster's pipeline.
-	targetEnvelopeLoad = load{512, 512 << 10}
+	targetEnvelopeLoad = load{requestCount: 512, byteCount: 512 << 10}
 	// maxEnvelopeLoad leaves room for the header, submitter ID and signature.
-	maxEnvelopeLoad = load{protocol.MaxEnvelopeRequests, protocol.MaxEnvelopeSize - 256}
+	maxEnvelopeLoad = load{requestCount: protocol.MaxEnvelopeRequests, byteCount: protocol.MaxEnvelopeSize - 256}
 )
 
 // batcher merges the calls of one kind into envelopes. It reads no clock.
@@ -44,7 +44,7 @@ type batcher struct {
 
 // addCall lets a call that fits one envelope share it with other calls.
 func (b *batcher) addCall(now time.Time, added *call) {
-	if len(added.envelopes) > 1 || added.kind == protocol.KindAllowances {
+	if added.getClass() == classLargeWrite || added.kind == protocol.KindAllowances {
 		for _, items := range added.envelopes {
 			b.completeEnvelope(now, items, 1)
 		}
@@ -58,9 +58,9 @@ func (b *batcher) addCall(now time.Time, added *call) {
 }
 
 // takeEnvelopes returns those to send now. remainingGap is positive if items still wait.
-func (b *batcher) takeEnvelopes(now time.Time, others contention) (envelopes [][]item, remainingGap time.Duration) {
+func (b *batcher) takeEnvelopes(now time.Time, grantedGap time.Duration) (envelopes [][]item, remainingGap time.Duration) {
 	if len(b.pending) > 0 {
-		remainingGap = b.computeGap(others) - now.Sub(b.lastSentAt)
+		remainingGap = b.computeGap(grantedGap) - now.Sub(b.lastSentAt)
 		if remainingGap <= 0 {
 			b.completePending(now)
 		}
@@ -70,10 +70,11 @@ func (b *batcher) takeEnvelopes(now time.Time, others contention) (envelopes [][
 }
 
 // computeGap returns the least time from the last envelope to the next one that is not full.
-func (b *batcher) computeGap(others contention) time.Duration {
+// grantedGap is the time that the parties add for their other clients.
+func (b *batcher) computeGap(grantedGap time.Duration) time.Duration {
 	concurrencyGap := min(time.Duration(b.lastCallCount)*gapPerCall, busyGap)
 	backlogGap := min(time.Duration(b.inFlightCount)*gapPerEnvelope, maxGap)
-	return others.scaleInterval(max(concurrencyGap, backlogGap))
+	return max(concurrencyGap, backlogGap) + grantedGap
 }
 
 func (b *batcher) completePending(now time.Time) {

@@ -29,11 +29,9 @@ type call struct {
 	// done is closed when the call is refused, or when openCount falls to 0.
 	done chan struct{}
 
-	// The dispatcher owns the next three fields. element is nil unless the call waits
-	// for admission, and ticket does not change after it.
+	// The dispatcher owns the next two fields. element is nil unless the call waits for admission.
 	element *list.Element
 	verdict verdict
-	ticket  ticket
 
 	mutex sync.Mutex // guards the fields below
 	// isSent is set before the first envelope is encoded.
@@ -74,7 +72,7 @@ func (e *Engine) RunCall(ctx context.Context, kind protocol.EnvelopeKind, reques
 		var envelopes [][]int
 		envelopes, positions = splitPositions(requests, positions, targetEnvelopeLoad)
 		c := &call{ctx: ctx, kind: kind, arrivedAt: arrivedAt, done: make(chan struct{}), results: results}
-		c.copyRequests(requests, envelopes)
+		c.copyRequests(requests, envelopes, e.messages.estimateResponseSize(kind))
 		isSent, err := e.waitForCall(c, timeout.C)
 		if !isSent && isFirst {
 			return nil, err
@@ -92,7 +90,8 @@ func (e *Engine) RunCall(ctx context.Context, kind protocol.EnvelopeKind, reques
 }
 
 // copyRequests makes items of the requests at the positions of each of envelopes.
-func (c *call) copyRequests(requests []Request, envelopes [][]int) {
+// responseSize is the number of bytes that each is charged for its response.
+func (c *call) copyRequests(requests []Request, envelopes [][]int, responseSize int) {
 	c.envelopes = make([][]item, len(envelopes))
 	for k, positions := range envelopes {
 		messageSize := 0
@@ -104,7 +103,7 @@ func (c *call) copyRequests(requests []Request, envelopes [][]int) {
 			offset := len(messages)
 			messages = append(messages, requests[position].Message...)
 			items[i] = item{requests[position], c, position, requests[position].getLoad()}
-			items[i].Message = slices.Clip(messages[offset:])
+			items[i].Message, items[i].load.responseByteCount = slices.Clip(messages[offset:]), responseSize
 			c.load = c.load.addLoad(items[i].load)
 		}
 		c.envelopes[k] = items

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/coordinator"
+	"github.com/purlane/custody/internal/network/credit"
 	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
@@ -23,16 +24,16 @@ const (
 	maxUnreadBytes = 256 << 10
 )
 
-var pingFrame = transport.Marshal(&wire.ClientRequest{Body: &wire.ClientRequest_Ping{Ping: true}})
-
 // connection is the link to one party.
 type connection struct {
 	// conn is nil while there is no connection.
 	conn *transport.Conn
 	// pingSentAt is zero unless a ping is unanswered.
 	pingSentAt time.Time
-	// others is that of the latest pong.
-	others contention
+	// roundTrip is that of the latest ping, and minRoundTrip the least one. Both are 0 before the first pong.
+	roundTrip, minRoundTrip time.Duration
+	// state is that of the latest pong.
+	state clusterState
 }
 
 // traffic is updated for each frame, and so needs no mutex.
@@ -44,7 +45,7 @@ type traffic struct {
 }
 
 // connections detects paused and partitioned parties by their pings, long before
-// their connections time out. It reports them to coordinator and dispatcher.
+// their connections time out. It reports them to coordinator, and the parties' grants to dispatcher.
 type connections struct {
 	coordinator *coordinator.Coordinator
 	dispatcher  *dispatcher
@@ -83,6 +84,7 @@ func newConnections(coordinator *coordinator.Coordinator, dispatcher *dispatcher
 func (c *connections) setConnection(now time.Time, id protocol.PartyID, conn *transport.Conn) {
 	c.mutex.Lock()
 	c.parties[id-1], c.ready = connection{conn: conn}, c.ready.Without(id)
+	c.reportClusterState()
 	c.mutex.Unlock()
 	c.sendPings(now)
 }
@@ -94,7 +96,8 @@ func (c *connections) sendPings(now time.Time) {
 	for i := range c.parties {
 		if party := &c.parties[i]; party.conn != nil && party.pingSentAt.IsZero() {
 			party.pingSentAt = now
-			party.conn.SendFrame(pingFrame)
+			demand := credit.Demand{Cost: float64(c.dispatcher.demandedCost.Load()), RoundTrip: party.minRoundTrip}
+			party.conn.Send(&wire.ClientRequest{Body: &wire.ClientRequest_Ping{Ping: true}, Demand: demand.Encode()})
 			c.traffic[i].unreadBytes.Store(0)
 		}
 	}
@@ -116,37 +119,34 @@ func (c *connections) handlePong(now time.Time, id protocol.PartyID, pong *wire.
 	if pong.GetCaughtUp() {
 		c.ready = c.ready.With(id)
 	}
-	reported := pong.GetOtherLoad()
-	party.others = contention{
-		clientCount: int(reported.GetClientCount()),
-		load:        load{int(reported.GetRequestCount()), int(reported.GetByteCount())},
-		roundTrip:   now.Sub(party.pingSentAt),
-	}
-	party.pingSentAt = time.Time{}
-	if c.ready.Count() >= protocol.Quorum {
-		c.dispatcher.others.Store(c.computeMedianContention())
-	}
+	party.roundTrip, party.pingSentAt = now.Sub(party.pingSentAt), time.Time{}
+	party.minRoundTrip = min(cmp.Or(party.minRoundTrip, party.roundTrip), party.roundTrip)
+	party.state = clusterState{credit.DecodeGrant(pong.GetGrant()), int(pong.GetOtherLoad().GetRequestCount())}
 	c.reportClasses(now)
+	c.reportClusterState()
 }
 
-// computeMedianContention requires the mutex and five ready parties, so that two faulty
-// ones cannot move a value beyond those of the honest ones.
-func (c *connections) computeMedianContention() *contention {
-	var clientCounts, requestCounts, byteCounts []int
-	var roundTrips []time.Duration
-	for _, id := range c.ready.ListMembers() {
-		reported := c.parties[id-1].others
-		clientCounts = append(clientCounts, reported.clientCount)
-		requestCounts = append(requestCounts, reported.requestCount)
-		byteCounts = append(byteCounts, reported.byteCount)
-		roundTrips = append(roundTrips, reported.roundTrip)
+// reportClusterState requires the mutex.
+func (c *connections) reportClusterState() {
+	state := c.mergeStates()
+	c.dispatcher.setClusterState(state)
+	c.metrics.requestLimit.Set(state.grant.Limit)
+}
+
+// mergeStates needs five ready parties, so that two faulty ones cannot move a value beyond
+// those of the honest ones. It requires the mutex.
+func (c *connections) mergeStates() clusterState {
+	if c.ready.Count() < protocol.Quorum {
+		return clusterState{}
 	}
-	return &contention{selectMedian(clientCounts), load{selectMedian(requestCounts), selectMedian(byteCounts)}, selectMedian(roundTrips)}
-}
-
-func selectMedian[Value cmp.Ordered](values []Value) Value {
-	slices.Sort(values)
-	return values[len(values)/2]
+	var grants []credit.Grant
+	var requestCounts []int
+	for _, id := range c.ready.ListMembers() {
+		grants = append(grants, c.parties[id-1].state.grant)
+		requestCounts = append(requestCounts, c.parties[id-1].state.otherRequestCount)
+	}
+	slices.Sort(requestCounts)
+	return clusterState{credit.MergeGrants(grants), requestCounts[len(requestCounts)/2]}
 }
 
 // classifyParties judges each party against the fifth fastest, so that at most two
@@ -158,10 +158,10 @@ func (c *connections) classifyParties(now time.Time) partyClasses {
 		case !c.ready.Contains(protocol.PartyID(i + 1)):
 			delays[i] = health.InfiniteLatency
 		case party.pingSentAt.IsZero():
-			delays[i] = party.others.roundTrip
+			delays[i] = party.roundTrip
 		default:
 			pingAge := now.Sub(party.pingSentAt)
-			delays[i] = max(party.others.roundTrip, pingAge)
+			delays[i] = max(party.roundTrip, pingAge)
 			silences[i] = min(pingAge, now.Sub(c.createdAt)-time.Duration(c.traffic[i].respondedAt.Load()))
 		}
 	}
@@ -198,7 +198,7 @@ func (c *connections) reportClasses(now time.Time) {
 	}
 	c.reported = classes
 	c.coordinator.SetUnresponsive(protocol.AllParties&^classes.ready | classes.silent)
-	c.dispatcher.setQuorum(classes.ready.Count() >= protocol.Quorum, classes.unsteady.Count() >= protocol.WeakQuorum)
+	c.dispatcher.isRecovering.Store(classes.unsteady.Count() >= protocol.WeakQuorum)
 	c.metrics.readyParties.Set(float64(classes.ready.Count()))
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/purlane/custody/internal/network/credit"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/protocol"
 )
@@ -13,7 +14,7 @@ import (
 func newOverdueConnections(now time.Time, overdue protocol.PartySet) *connections {
 	c := &connections{createdAt: now.Add(-time.Minute), ready: protocol.AllParties}
 	for _, id := range protocol.AllParties.ListMembers() {
-		c.parties[id-1] = connection{conn: new(transport.Conn), others: contention{roundTrip: 30 * time.Millisecond}}
+		c.parties[id-1] = connection{conn: new(transport.Conn), roundTrip: 30 * time.Millisecond}
 		if overdue.Contains(id) {
 			c.parties[id-1].pingSentAt = now.Add(-time.Second)
 		}
@@ -66,6 +67,23 @@ func TestPartyIsUnsteadyForAWhileAfterItsReturn(t *testing.T) {
 		now = now.Add(step.elapsed)
 		if unsteady := c.trackAbsences(now, protocol.AllParties&^step.absent); unsteady != step.expected {
 			t.Errorf("got %s after the step %+v", unsteady, step)
+		}
+	}
+}
+
+func TestClusterStateNeedsFivePartiesAndIgnoresTwo(t *testing.T) {
+	honest := clusterState{credit.Grant{Limit: 5000}, 9000}
+	for _, falsified := range []clusterState{{}, {credit.Grant{Limit: 1e9, EnvelopeGap: time.Second, IsSaturated: true}, 1e9}} {
+		c := connections{ready: protocol.NewPartySet(1, 2, 3, 4, 5)}
+		for i, reported := range []clusterState{falsified, honest, falsified, honest, honest} {
+			c.parties[i].state = reported
+		}
+		if merged := c.mergeStates(); merged != honest {
+			t.Errorf("got %+v, expected %+v", merged, honest)
+		}
+		c.ready = c.ready.Without(5)
+		if merged := c.mergeStates(); merged != (clusterState{}) {
+			t.Errorf("four parties gave %+v, expected no grant", merged)
 		}
 	}
 }

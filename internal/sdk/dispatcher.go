@@ -3,11 +3,13 @@ package sdk
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/purlane/custody/internal/coordinator/scheduler"
+	"github.com/purlane/custody/internal/network/credit"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 )
@@ -47,11 +49,19 @@ func (s *callStack) takeCalls() (calls []*call) {
 
 // A release ends admitted work.
 type release struct {
-	load load
-	// answered is the ticket of one of the work's calls, or nil if the cluster did not answer.
-	answered *ticket
+	class callClass
+	load  load
+	// isAnswered means that the cluster has answered the load.
+	isAnswered bool
 	// endedKind is set if an envelope of that kind has ended.
 	endedKind protocol.EnvelopeKind
+}
+
+// clusterState is what the pongs of the ready parties say together. It is zero unless there are five.
+type clusterState struct {
+	grant credit.Grant
+	// otherRequestCount is the number of open requests of all other clients.
+	otherRequestCount int
 }
 
 // dispatcher is the one goroutine that admits calls and merges them into envelopes.
@@ -65,13 +75,16 @@ type dispatcher struct {
 	arrived, withdrawn callStack
 	arrivedCount       atomic.Int64
 	// isListening is false while a timer will wake the dispatcher in time for a new call.
-	isListening             atomic.Bool
-	hasQuorum, isRecovering atomic.Bool
-	// isBacklogged is whether calls wait for admission although the cluster answers.
+	isListening atomic.Bool
+	// isRecovering is passed on to the admission.
+	isRecovering atomic.Bool
+	// isBacklogged is whether calls wait for the cluster's capacity.
 	isBacklogged         atomic.Bool
 	inFlightRequestCount atomic.Int64
-	// others is never nil.
-	others   atomic.Pointer[contention]
+	// demandedCost is the cost of the calls that are in flight or wait.
+	demandedCost atomic.Int64
+	// cluster is never nil.
+	cluster  atomic.Pointer[clusterState]
 	releases chan release
 
 	// The goroutine owns the fields below.
@@ -86,7 +99,7 @@ func newDispatcher(engine *Engine) *dispatcher {
 		releases: make(chan release, releaseQueueSize),
 		batchers: make(map[protocol.EnvelopeKind]*batcher),
 	}
-	d.others.Store(new(contention))
+	d.cluster.Store(new(clusterState))
 	d.admission.maxWait = engine.config.CallTimeout - signingAllowance
 	for _, kind := range []protocol.EnvelopeKind{protocol.KindRequests, protocol.KindCancellations, protocol.KindLookups, protocol.KindAllowances} {
 		d.batchers[kind] = new(batcher)
@@ -103,17 +116,18 @@ func (d *dispatcher) addCall(added *call) {
 	}
 }
 
-// setQuorum sets the admission's fields of the same names.
-func (d *dispatcher) setQuorum(hasQuorum, isRecovering bool) {
-	d.hasQuorum.Store(hasQuorum)
-	d.isRecovering.Store(isRecovering)
-	wait.SendSignal(d.wake)
+// setClusterState wakes the dispatcher only if a quorum has appeared. A later grant concerns only
+// calls that wait, for which it has a timer.
+func (d *dispatcher) setClusterState(state clusterState) {
+	if previous := d.cluster.Swap(&state); previous.grant.Limit == 0 && state.grant.Limit > 0 {
+		wait.SendSignal(d.wake)
+	}
 }
 
 func (d *dispatcher) getSigningLoad() scheduler.Load {
 	return scheduler.Load{
 		IsBacklogged: d.isBacklogged.Load(),
-		OthersRatio:  float64(d.others.Load().requestCount) / float64(max(d.inFlightRequestCount.Load(), 1)),
+		OthersRatio:  float64(d.cluster.Load().otherRequestCount) / float64(max(d.inFlightRequestCount.Load(), 1)),
 	}
 }
 
@@ -149,18 +163,17 @@ func (d *dispatcher) dispatchCalls() {
 }
 
 func (d *dispatcher) applyRelease(now time.Time, released release) {
-	d.admission.releaseLoad(now, released.load, released.answered)
+	d.admission.releaseLoad(now, released.class, released.load, released.isAnswered)
 	if released.endedKind != 0 {
 		d.batchers[released.endedKind].inFlightCount--
+		d.admission.envelopeCount--
 	}
 }
 
 // admitCalls passes the admitted calls to the batchers, and ends the refused ones.
 func (d *dispatcher) admitCalls(now time.Time) {
-	d.admission.hasQuorum = d.hasQuorum.Load()
-	d.admission.isRecovering = d.isRecovering.Load()
+	d.admission.grant, d.admission.isRecovering = d.cluster.Load().grant, d.isRecovering.Load()
 	d.admission.hasMessageBacklog = d.engine.messages.hasBacklog()
-	d.admission.window.others = *d.others.Load()
 	withdrawn := d.withdrawn.takeCalls()
 	d.arrivedCount.Store(0)
 	for _, arrived := range d.arrived.takeCalls() {
@@ -184,11 +197,11 @@ func (d *dispatcher) admitCalls(now time.Time) {
 		}
 	}
 	d.isBacklogged.Store(d.admission.isBacklogged(now))
-	d.inFlightRequestCount.Store(int64(d.admission.inFlight.requestCount))
-	metrics := d.engine.metrics
-	metrics.inFlightRequests.Set(float64(d.admission.inFlight.requestCount))
-	metrics.waitingRequests.Set(float64(d.admission.countWaiting()))
-	metrics.requestLimit.Set(d.admission.window.getSize(now))
+	inFlight, waiting := d.admission.getInFlight(), d.admission.getWaiting()
+	d.inFlightRequestCount.Store(int64(inFlight.requestCount))
+	d.demandedCost.Store(int64(math.Ceil(d.admission.getSpentCredits() + waiting.getCost())))
+	d.engine.metrics.inFlightRequests.Set(float64(inFlight.requestCount))
+	d.engine.metrics.waitingRequests.Set(float64(waiting.requestCount))
 }
 
 func (d *dispatcher) describeExpiry() error {
@@ -200,9 +213,10 @@ func (d *dispatcher) describeExpiry() error {
 
 // startEnvelopes returns the time to the next step, if there is unsent work.
 func (d *dispatcher) startEnvelopes(now time.Time) (delay time.Duration, isBusy bool) {
-	delay, isBusy = busyPingInterval, d.admission.countWaiting() > 0
+	delay, isBusy = busyPingInterval, d.admission.getWaiting().requestCount > 0
 	for kind, merged := range d.batchers {
-		envelopes, remainingGap := merged.takeEnvelopes(now, *d.others.Load())
+		envelopes, remainingGap := merged.takeEnvelopes(now, d.admission.grant.EnvelopeGap)
+		d.admission.envelopeCount += len(envelopes)
 		for _, items := range envelopes {
 			go d.engine.runEnvelope(kind, items)
 		}

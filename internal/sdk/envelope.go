@@ -71,6 +71,7 @@ func measureItems(items []item) (total load) {
 
 // removeAbandoned releases the load of the items that no caller waits for.
 func (e *Engine) removeAbandoned(items []item) []item {
+	class := items[0].call.getClass()
 	var removed load
 	items = slices.DeleteFunc(items, func(candidate item) bool {
 		isAbandoned := !candidate.call.markSent()
@@ -80,7 +81,7 @@ func (e *Engine) removeAbandoned(items []item) []item {
 		return isAbandoned
 	})
 	if removed.requestCount > 0 {
-		e.dispatcher.releaseLoad(release{load: removed})
+		e.dispatcher.releaseLoad(release{class: class, load: removed})
 	}
 	return items
 }
@@ -123,10 +124,9 @@ func (v *envelope) listPositions() []uint32 {
 }
 
 // resolvePositions delivers getResult(i) to positions[i], unless that has a result.
-// isAnswered means that the results come from the cluster, and so measure its capacity.
+// isAnswered means that the results come from the cluster.
 func (v *envelope) resolvePositions(positions []uint32, isAnswered bool, getResult func(i int) Result) {
 	var resolved load
-	var answered *ticket
 	v.mutex.Lock()
 	for i, position := range positions {
 		if v.isResolved[position] {
@@ -136,14 +136,11 @@ func (v *envelope) resolvePositions(positions []uint32, isAnswered bool, getResu
 		v.openCount--
 		v.items[position].deliverResult(getResult(i))
 		resolved = resolved.addLoad(v.items[position].load)
-		if isAnswered {
-			answered = &v.items[position].call.ticket
-		}
 	}
 	isFinished := v.openCount == 0
 	v.mutex.Unlock()
 	if resolved.requestCount > 0 {
-		v.engine.dispatcher.releaseLoad(release{load: resolved, answered: answered})
+		v.engine.dispatcher.releaseLoad(release{class: v.items[0].call.getClass(), load: resolved, isAnswered: isAnswered})
 	}
 	if isFinished {
 		v.abort(nil)

@@ -2,10 +2,13 @@ package sdk
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -19,11 +22,14 @@ const (
 )
 
 // messageBudget bounds the logged messages that lookups and cancellations read and send to
-// the signers. Admission cannot charge them, because their size is unknown until they are read.
+// the signers. Admission charges only their expected size, because the real one is unknown until they are read.
 type messageBudget struct {
 	reading, signing byteBudget
 	// expectedSize is the mean size of the messages that were read last.
 	expectedSize atomic.Int64
+	// resultSize is the mean size for one request of the signing results that were received last. It is
+	// small for a new payout, and includes an entry and a longer proof for a retry.
+	resultSize atomic.Int64
 }
 
 func newMessageBudget() *messageBudget {
@@ -45,6 +51,28 @@ func (b *messageBudget) recordMessages(messages [][]byte) {
 		byteCount += len(message)
 	}
 	b.expectedSize.Store(int64(byteCount / max(len(messages), 1)))
+}
+
+// recordResults takes the smallest of a session's results, so that a faulty party cannot raise the cost.
+func (b *messageBudget) recordResults(results []*wire.JobResult, requestCount int) {
+	byteCount := math.MaxInt
+	for _, result := range results {
+		byteCount = min(byteCount, proto.Size(result))
+	}
+	b.resultSize.Store(int64(byteCount / requestCount))
+}
+
+// estimateResponseSize returns the bytes that a request of kind is charged for its response. A logged
+// message counts twice, since it is read and then sent to the signers.
+func (b *messageBudget) estimateResponseSize(kind protocol.EnvelopeKind) int {
+	switch kind {
+	case protocol.KindRequests:
+		return int(b.resultSize.Load())
+	case protocol.KindAllowances:
+		return 0
+	default:
+		return minReadSize + 2*int(b.expectedSize.Load())
+	}
 }
 
 // hasBacklog reports whether further lookups would only wait.

@@ -29,7 +29,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		inFlightRequests: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "custody_client_in_flight_requests", Help: "Admitted requests without a result."}),
 		requestLimit: factory.NewGauge(prometheus.GaugeOpts{
-			Name: "custody_client_request_limit", Help: "Requests in flight above which calls wait for admission."}),
+			Name: "custody_client_request_limit", Help: "Credits that the parties grant. A typical payout in flight takes one."}),
 		waitingRequests: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "custody_client_waiting_requests", Help: "Requests that wait for admission."}),
 		sentBytes: factory.NewCounter(prometheus.CounterOpts{

@@ -14,7 +14,7 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 )
 
-// busyPingInterval separates the pings while calls are in progress.
+// busyPingInterval separates the pings while calls are in progress. The granted envelope gap is added.
 const busyPingInterval = 25 * time.Millisecond
 
 // submissionTable holds the submissions in flight.
@@ -123,7 +123,7 @@ func (e *Engine) handleResponse(current *epoch, id protocol.PartyID, response *w
 // monitorParties pings the parties, gives the unordered envelopes to those that lack
 // them, and ends the work of callers that have left, until the Engine is closed.
 func (e *Engine) monitorParties() {
-	for wait.SleepFor(e.ctx, e.dispatcher.others.Load().scaleInterval(busyPingInterval)) == nil {
+	for wait.SleepFor(e.ctx, busyPingInterval+e.dispatcher.cluster.Load().grant.EnvelopeGap) == nil {
 		now, current := time.Now(), e.epoch.Load()
 		current.connections.sendPings(now)
 		current.coordinator.SetLoad(e.dispatcher.getSigningLoad())

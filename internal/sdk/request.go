@@ -17,10 +17,10 @@ type Request struct {
 	Message   []byte
 }
 
-// getLoad returns the work that the request adds to an envelope.
+// getLoad returns the work that the request adds to an envelope, without its response.
 func (r *Request) getLoad() load {
 	const lengthPrefixSize = 4
-	return load{1, lengthPrefixSize + len(r.RequestID) + len(r.KeyID) + protocol.SaltSize + len(r.Message)}
+	return load{requestCount: 1, byteCount: lengthPrefixSize + len(r.RequestID) + len(r.KeyID) + protocol.SaltSize + len(r.Message)}
 }
 
 // Result has exactly one field. A ContextError, or an error that is not of this file,

@@ -154,6 +154,7 @@ func (s *submission) obtainSignatures(task *coordinator.Task, positions []uint32
 			}
 			session.ReportVerdict(culprits, err)
 			if err == nil {
+				s.engine.messages.recordResults(session.Results, len(positions))
 				return proven, signatures
 			}
 		}

@@ -57,7 +57,8 @@ func newSubmission(ctx context.Context, sent *envelope, current *epoch) *submiss
 	for i := range s.backoffs {
 		s.backoffs[i] = wait.Backoff{Min: minResendDelay, Max: maxResendDelay}
 	}
-	s.frame = transport.Marshal(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{SubmissionId: s.id, Envelope: sent.encoded.Frame}}})
+	submit := &wire.Submit{SubmissionId: s.id, Envelope: sent.encoded.Frame, ResponseByteCount: uint32(measureItems(sent.items).responseByteCount)}
+	s.frame = transport.Marshal(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: submit}})
 	return s
 }
 

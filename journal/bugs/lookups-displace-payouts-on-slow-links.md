@@ -1,6 +1,6 @@
 # On a slow link, lookups displace payouts
 
-Status: open. Rank 2.
+Status: fixed. Rank 2.
 
 **Found by** a model that tested the admission of lookups on real processes.
 
@@ -10,4 +10,6 @@ Status: open. Rank 2.
 
 **Attempts.** [Smaller shares for reads](payouts-starve-lookups.md) change only what happens beyond half of the window, and here the reads fit that half. Budgets that follow the link need a measurement of it, which the client lacks; I did not build that.
 
-**Test.** `TestLookupsOnASlowLinkDisplaceNoPayout` in `internal/sdk` is an expected failure, and has a control without lookups.
+**Fix.** A lookup now pays [credits](../credits.md) for the size of the messages that were read last, and the grant follows the throughput of the link. Lookups stop at half of the grant, so payouts have the other half.
+
+**Test.** `TestLookupsOnASlowLinkDisplaceNoPayout` in `internal/sdk`.

@@ -1,6 +1,6 @@
 # Nearly idle clients make a busy one refuse payouts that the cluster can sign
 
-Status: open. Rank 2.
+Status: fixed. Rank 2.
 
 **Found by** a model that tested the gateway and the SDK on real processes.
 
@@ -23,4 +23,6 @@ In one run with the change, 4,679 of 24,000 calls also ended as `unavailable`. T
 
 **Left to try.** Divide the unused shares among the clients whose windows are full. The replicas' load reports do not count those.
 
-**Test.** `TestQuietClientsCauseNoRefusalAtTheStartOfALoad` in `internal/sdk` is expected to fail.
+**Fix.** The parties now [grant credits](../credits.md). They divide one window by the demands that the clients state, so a quiet client takes little, and busy ones cannot claim the same remainder. A client refuses calls only while three parties report saturation, so never while its grant grows.
+
+**Test.** `TestQuietClientsCauseNoRefusalAtTheStartOfALoad` in `internal/sdk`.

@@ -41,6 +41,8 @@ type AppliedBlock struct {
 	Envelopes []*state.Prepared
 	Outcomes  []*state.Outcome
 	Head      TreeHead
+	// ApplyDelay is the time from Append until the block was applied. It is 0 for a block that a restart replays.
+	ApplyDelay time.Duration
 }
 
 // hashEntries sets the root of b.Head.
@@ -72,14 +74,15 @@ type Config struct {
 
 type completeBlock struct {
 	protocol.FinalizedBlock
-	envelopes []*state.Prepared
+	envelopes  []*state.Prepared
+	appendedAt time.Time
 }
 
 // sequencedBlock has no root in its Head yet.
 type sequencedBlock struct {
 	AppliedBlock
-	endsEpoch bool
-	startedAt time.Time
+	endsEpoch             bool
+	appendedAt, startedAt time.Time
 }
 
 type uncommittedBlock struct {
@@ -172,7 +175,7 @@ func (c *Chain) Run(ctx context.Context) error {
 // governance envelope needs only the Envelope field.
 func (c *Chain) Append(block protocol.FinalizedBlock, envelopes []*state.Prepared) {
 	if !c.HasEpochEnded() {
-		c.finalized <- completeBlock{FinalizedBlock: block, envelopes: envelopes}
+		c.finalized <- completeBlock{FinalizedBlock: block, envelopes: envelopes, appendedAt: time.Now()}
 	}
 }
 
@@ -238,7 +241,7 @@ func (c *Chain) sequenceBlock(next completeBlock) (sequencedBlock, error) {
 	}
 	endsEpoch, err := c.checkEpochEnd()
 	head := TreeHead{Height: next.Block.Height, Size: c.config.Store.GetSize()}
-	return sequencedBlock{AppliedBlock{next.Block, next.envelopes, outcomes, head}, endsEpoch, startedAt}, err
+	return sequencedBlock{AppliedBlock{Block: next.Block, Envelopes: next.envelopes, Outcomes: outcomes, Head: head}, endsEpoch, next.appendedAt, startedAt}, err
 }
 
 // hashBlocks completes every sequenced block, even after ctx has ended, because the
@@ -249,6 +252,7 @@ func (c *Chain) hashBlocks(ctx context.Context) error {
 			return err
 		}
 		c.lastBlock.Store(next.Block)
+		next.ApplyDelay = time.Since(next.appendedAt)
 		c.config.OnApplied(next.AppliedBlock)
 		c.config.ApplySeconds.Observe(time.Since(next.startedAt).Seconds())
 		if next.endsEpoch {

@@ -126,5 +126,5 @@ func replayBlock(machine *state.Machine, store *storage.Store, loaded loadedBloc
 		}
 	}
 	outcomes, err := machine.Apply(loaded.block, envelopes)
-	return AppliedBlock{loaded.block, envelopes, outcomes, TreeHead{Height: loaded.block.Height, Size: store.GetSize()}}, err
+	return AppliedBlock{Block: loaded.block, Envelopes: envelopes, Outcomes: outcomes, Head: TreeHead{Height: loaded.block.Height, Size: store.GetSize()}}, err
 }

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/network/credit"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
@@ -18,9 +20,10 @@ type connection struct {
 	server *Server
 	conn   *transport.Conn
 	group  *connectionGroup
-	// submitterID is empty, and coordinator nil, for an anonymous connection.
+	// submitterID is empty, and coordinator and credits are nil, for an anonymous connection.
 	submitterID string
 	coordinator *relay.Coordinator
+	credits     *credit.Client
 	// hasRetiredKey means that the key of an anonymous connection is revoked or rotated.
 	hasRetiredKey          bool
 	runningSubmissions     sync.WaitGroup
@@ -54,6 +57,7 @@ func (c *connection) handleRequest(request *wire.ClientRequest) error {
 		pong := &wire.Pong{CaughtUp: config.IsCaughtUp(), Readiness: config.BuildReadiness(c.conn.GetPeerKey())}
 		if c.submitterID != "" {
 			pong.OtherLoad = c.server.load.sumOthers(c)
+			pong.Grant = c.credits.ComputeGrant(time.Now(), credit.DecodeDemand(request.Demand)).Encode()
 		}
 		c.conn.Send(&wire.ClientResponse{Body: &wire.ClientResponse_Pong{Pong: pong}})
 	case *wire.ClientRequest_Submit:

@@ -2,6 +2,7 @@ package clientapi
 
 import (
 	"sync"
+	"time"
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/chain"
@@ -23,6 +24,8 @@ type decision struct {
 	digest     protocol.Digest
 	notAfterMS uint64
 	byteCount  int
+	// applyDelay is that of the block.
+	applyDelay time.Duration
 }
 
 // decisionQueue holds the decisions of one submitter in block order.
@@ -59,7 +62,7 @@ func (o *Outcomes) RecordBlock(applied chain.AppliedBlock) {
 		if !outcome.Applied || envelope.Kind == protocol.KindCeremony {
 			continue
 		}
-		decided := &decision{outcome, applied.Head, envelope.Digest, envelope.NotAfterMS, estimateSize(outcome)}
+		decided := &decision{outcome, applied.Head, envelope.Digest, envelope.NotAfterMS, estimateSize(outcome), applied.ApplyDelay}
 		queue := o.queues[envelope.SubmitterID]
 		if queue == nil {
 			queue = new(decisionQueue)

@@ -3,6 +3,7 @@
 package clientapi
 
 import (
+	"context"
 	"crypto/ed25519"
 	"encoding/hex"
 	"log/slog"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/purlane/custody/internal/network/credit"
 	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
@@ -66,6 +68,8 @@ type Config struct {
 	ReadEntry      func(index uint64) ([]byte, error)
 	IsCaughtUp     func() bool
 	BuildReadiness func(clientKey ed25519.PublicKey) *wire.Readiness
+	// WaitForHead returns once a checkpoint of size entries or more has five cosignatures.
+	WaitForHead func(ctx context.Context, size uint64) (*wire.Checkpoint, error)
 	// OrderSeconds records the time from a Submit to its outcome.
 	OrderSeconds prometheus.Observer
 	Logger       *slog.Logger
@@ -77,6 +81,7 @@ type Server struct {
 	config           Config
 	submissionBudget *quota.Budget
 	load             loadTable
+	window           credit.Window
 	sockets          *transport.SocketBudget
 	keyHints         *rate.Limiter
 	socketWarnings   rate.Sometimes
@@ -109,6 +114,7 @@ func NewServer(config Config) *Server {
 			Name: "custody_client_failures_total", Help: "Client submissions that got no answer from finalized state.",
 		}, []string{"reason"}),
 	}
+	server.registerCreditMetrics()
 	// Each series starts at 0, so that a rate includes its first failure.
 	for _, reason := range []wire.Failure_Reason{wire.Failure_REASON_BUSY, wire.Failure_REASON_UNAVAILABLE, wire.Failure_REASON_NOT_ADMITTED} {
 		server.failures.WithLabelValues(formatReasonLabel(reason))
@@ -153,6 +159,8 @@ func (s *Server) ServeConnection(conn *transport.Conn) {
 		// No party has a name with a slash.
 		c.coordinator = s.config.Relay.AddCoordinator(conn, "submitter/"+c.submitterID)
 		defer c.coordinator.Close()
+		c.credits = s.window.AddClient(c.submitterID)
+		defer c.credits.Close()
 	}
 	err := c.receiveRequests()
 	s.config.Logger.Debug("client connection ended", "submitter_id", c.submitterID, "error", err)

@@ -1,6 +1,7 @@
 package clientapi
 
 import (
+	"context"
 	"crypto/ed25519"
 	"fmt"
 	"slices"
@@ -51,7 +52,8 @@ func startFixture(t *testing.T, edits ...func(*Server)) *fixture {
 			f.submitted <- envelope
 			return nil
 		},
-		IsCaughtUp: func() bool { return !f.isRecovering.Load() },
+		WaitForHead: func(context.Context, uint64) (*wire.Checkpoint, error) { return new(wire.Checkpoint), nil },
+		IsCaughtUp:  func() bool { return !f.isRecovering.Load() },
 		BuildReadiness: func(ed25519.PublicKey) *wire.Readiness {
 			return &wire.Readiness{SubmitterId: strings.Repeat("x", 1<<12)}
 		},

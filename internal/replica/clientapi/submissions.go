@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/purlane/custody/internal/network/credit"
 	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
@@ -37,8 +38,9 @@ type submission struct {
 	id       uint64
 	envelope *protocol.Envelope
 	cancel   context.CancelCauseFunc
-	// signing is nil unless the envelope is an unrevoked submitter's.
+	// signing and ticket are nil unless the envelope is an unrevoked submitter's.
 	signing *relay.Submission
+	ticket  *credit.Ticket
 }
 
 // parseFrame applies the connection's limits before it allocates the envelope.
@@ -96,6 +98,7 @@ func (c *connection) openSubmission(submit *wire.Submit) error {
 	opened := &submission{id: submit.SubmissionId, envelope: envelope, cancel: cancel}
 	if c.submitterID != "" && envelope.Kind.HasSubmitter() {
 		opened.signing = relay.NewSubmission(ctx, envelope)
+		opened.ticket = c.openTicket(envelope, submit.ResponseByteCount)
 	}
 	c.mutex.Lock()
 	c.submissions[opened.id] = opened
@@ -122,11 +125,15 @@ func (c *connection) runSubmission(ctx context.Context, running *submission) *wi
 	if running.signing != nil {
 		c.server.load.addEnvelope(c, running.envelope, 1)
 		defer c.server.load.addEnvelope(c, running.envelope, -1)
+		defer func() {
+			cause := context.Cause(ctx)
+			running.ticket.Close(time.Now(), errors.Is(cause, errReleased) || errors.Is(cause, errNothingToSign))
+		}()
 	}
 	start := time.Now()
 	timeout := time.AfterFunc(health.JobTimeout, func() { running.cancel(errTimeout) })
 	defer timeout.Stop()
-	decided, err := c.obtainDecision(ctx, running.envelope, timeout)
+	decided, err := c.obtainDecision(ctx, running, timeout)
 	var outcome *wire.Outcome
 	if err == nil {
 		outcome, err = c.buildOutcome(running, decided)
@@ -147,22 +154,28 @@ func (c *connection) runSubmission(ctx context.Context, running *submission) *wi
 	c.conn.Send(response)
 	running.signing.SetOutcome(decided.outcome.Indexes, outcome.TreeSize)
 	timeout.Reset(health.JobTimeout)
+	if _, err := c.server.config.WaitForHead(ctx, outcome.TreeSize); err == nil {
+		running.ticket.MarkCommitted(time.Now(), decided.applyDelay)
+	}
 	<-ctx.Done()
 	return nil
 }
 
-// obtainDecision gets envelope ordered, unless the finalized state already decides it.
-func (c *connection) obtainDecision(ctx context.Context, envelope *protocol.Envelope, timeout *time.Timer) (*decision, error) {
-	config := &c.server.config
+// obtainDecision gets the envelope ordered, unless the finalized state already decides it.
+func (c *connection) obtainDecision(ctx context.Context, running *submission, timeout *time.Timer) (*decision, error) {
+	config, envelope := &c.server.config, running.envelope
 	decided, stopWaiting := config.Outcomes.addWaiter(envelope.Digest)
 	defer stopWaiting()
+	if err := c.yieldToOthers(ctx, running, decided); err != nil {
+		return nil, err
+	}
 	switch {
 	case len(decided) > 0:
 	case config.Machine.WasApplied(envelope.Digest) && envelope.Kind.HasSubmitter():
 		// Either its block is being applied, or its outcome is no longer known.
 		timeout.Reset(applyTimeout)
 	default:
-		if known, err := c.submitEnvelope(envelope); len(decided) == 0 && (known != nil || err != nil) {
+		if known, err := c.submitEnvelope(running); len(decided) == 0 && (known != nil || err != nil) {
 			return known, err
 		}
 	}
@@ -175,7 +188,7 @@ func (c *connection) obtainDecision(ctx context.Context, envelope *protocol.Enve
 }
 
 // submitEnvelope returns a decision only for an envelope that needs no ordering.
-func (c *connection) submitEnvelope(envelope *protocol.Envelope) (*decision, error) {
+func (c *connection) submitEnvelope(running *submission) (*decision, error) {
 	// A released submission submits too. A replica that was paused reads each Submit together
 	// with its Release, and would otherwise have to fetch all those envelopes.
 	ctx := c.conn.Context()
@@ -183,8 +196,11 @@ func (c *connection) submitEnvelope(envelope *protocol.Envelope) (*decision, err
 		return nil, context.Cause(ctx)
 	}
 	defer c.group.submits.Release(1)
-	config := &c.server.config
+	config, envelope, startedAt := &c.server.config, running.envelope, time.Now()
 	err := config.Submit(envelope)
+	if err == nil && running.ticket != nil {
+		running.ticket.MarkSubmitted(time.Now(), time.Since(startedAt))
+	}
 	if errors.Is(err, mempool.ErrNotAdmitted) || envelope.Kind == protocol.KindGovernance {
 		if outcome := config.Machine.FindOutcome(config.Machine.Prepare(envelope)); outcome != nil {
 			return &decision{outcome: outcome}, nil

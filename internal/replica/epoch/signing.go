@@ -42,6 +42,7 @@ func (e *Epoch) assembleSigning() {
 			readiness.BlockTimestampMs, readiness.LogKey = int64(e.chain.GetLastBlock().TimestampMS), e.getLogPublicKey()
 			return readiness
 		},
+		WaitForHead:  e.collector.WaitForHead,
 		OrderSeconds: prometheus.ObserverFunc(e.config.Stages.observeOrdering), Logger: e.config.Logger, Metrics: e.config.Metrics,
 	})
 	e.coordinator = coordinator.New(coordinator.Config{Logger: e.config.Logger, Metrics: e.config.Metrics})

@@ -1,0 +1,101 @@
+package credit
+
+import (
+	"container/list"
+	"slices"
+	"time"
+)
+
+const (
+	// ownDelay is the queueing delay that each client is granted for its own throughput.
+	ownDelay = 200 * time.Millisecond
+	// saturationDelay is below ownDelay, so a client whose grant has stopped growing is saturated.
+	saturationDelay = 150 * time.Millisecond
+	// maxDeliveryGap exceeds the time between the ends of two submissions at a saturated party.
+	maxDeliveryGap = 500 * time.Millisecond
+	// In slow start, a client may spend its share once in each initialLatency.
+	initialLatency = 150 * time.Millisecond
+	// A commit counts as stalled once it has taken minStallTime, commitRoundTripCount round trips, and 1.5 times the latest one.
+	minStallTime         = 600 * time.Millisecond
+	commitRoundTripCount = 4
+)
+
+// Client is the account of one connection of a submitter.
+type Client struct {
+	window      *Window
+	submitterID string
+	demand      Demand
+	throughput  throughput
+	// uncommitted holds the tickets that wait for their commit, oldest first.
+	uncommitted list.List
+	// openedCost and closedCost are sums over all tickets.
+	openedCost, closedCost float64
+	// These describe the latest delivery.
+	wasQueued        bool
+	latestCommitTime time.Duration
+	// share is the client's part of the shared credits.
+	share float64
+}
+
+// Close returns the client's share to the others.
+func (c *Client) Close() {
+	w := c.window
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.submitters[c.submitterID] = slices.DeleteFunc(w.submitters[c.submitterID], func(other *Client) bool { return other == c })
+	if len(w.submitters[c.submitterID]) == 0 {
+		delete(w.submitters, c.submitterID)
+	}
+}
+
+// ComputeGrant answers a ping that states demand.
+func (c *Client) ComputeGrant(now time.Time, demand Demand) Grant {
+	w := c.window
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	c.demand = demand
+	w.divideCredits(now)
+	return Grant{Limit: c.computeLimit(now), EnvelopeGap: w.envelopeGap, IsSaturated: c.isSaturated(now)}
+}
+
+// computeLimit adds one envelope, which could otherwise take all of a small share.
+func (c *Client) computeLimit(now time.Time) float64 {
+	limit := c.computeOwnLimit(now) + c.share
+	if !c.isSaturated(now) && !c.throughput.hasMetQueue(now) {
+		// This is slow start. The rate starts at the same value and can double in each round, however slow the
+		// disks and the network are. The grant must last until the next pong, which is a round trip later.
+		rate := max(c.share/initialLatency.Seconds(), 2*c.throughput.getRate(now))
+		limit = max(limit, rate*(c.getBaseLatency(now)+c.demand.RoundTrip).Seconds())
+	}
+	return limit + EnvelopeCost
+}
+
+// computeOwnLimit returns the credits that sustain the client's throughput at a queueing delay of ownDelay.
+func (c *Client) computeOwnLimit(now time.Time) float64 {
+	return c.throughput.getRate(now) * (c.getBaseLatency(now) + ownDelay).Seconds()
+}
+
+// getBaseLatency returns the time for which the client's calls are in flight without any queue.
+func (c *Client) getBaseLatency(now time.Time) time.Duration {
+	return c.window.envelopeGap + c.demand.RoundTrip + c.getCommitTime(now)
+}
+
+// getCommitTime returns the least one of the latest round. While there is spare capacity it also follows the oldest uncommitted
+// submission, and so rises as soon as a disk slows down. In a stall it stops rising, because more work would only lengthen the recovery.
+func (c *Client) getCommitTime(now time.Time) time.Duration {
+	oldest := c.uncommitted.Front()
+	if oldest == nil || c.throughput.hasMetQueue(now) {
+		return c.throughput.commitTime
+	}
+	elapsed := c.window.computeCommitTime(now, now.Sub(oldest.Value.(*Ticket).submittedAt))
+	stallTime := max(minStallTime, commitRoundTripCount*c.demand.RoundTrip, c.latestCommitTime*3/2)
+	return max(min(elapsed, stallTime), c.throughput.commitTime)
+}
+
+// isSaturated is false in a stall, in which the processors are idle and no submission ends.
+func (c *Client) isSaturated(now time.Time) bool {
+	isDelivering := now.Sub(c.window.throughput.closedAt) < maxDeliveryGap
+	return c.window.processors.getDelay(now) > saturationDelay || isDelivering && (c.wasQueued || c.throughput.hasMetQueue(now))
+}
+
+func (c *Client) getDemandedCost() float64 { return max(c.demand.Cost, c.openedCost-c.closedCost) }

@@ -1,0 +1,163 @@
+package credit
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// sharedDelay of the party's throughput is divided fairly. Under overload the queueing delay settles at ownDelay + sharedDelay.
+	sharedDelay = 200 * time.Millisecond
+	// initialCost is divided before any throughput is known. Seven parties that share one core need a second for it.
+	initialCost = 2048
+	// Saturated processors lower initialCost by up to maxOverloadFactor.
+	maxOverloadFactor = 4
+	// maxCommitTime is the promised latency. A longer commit time counts as queueing delay,
+	// which bounds the window if ordering itself is the bottleneck.
+	maxCommitTime = 2 * time.Second
+	// demandFactor leaves a client room to grow until its next ping is answered.
+	demandFactor = 2
+	// divisionInterval bounds the rate of divisions, each of which visits all clients.
+	divisionInterval = 10 * time.Millisecond
+
+	// N busy clients get an envelope gap of gapUnit × (√N − 1). The square root balances each
+	// client's wait against the parties' cost for all envelopes.
+	gapUnit = 20 * time.Millisecond
+	// The gap also has 1/processorGapDivisor of the time by which the wait for processors exceeds saturationDelay.
+	processorGapDivisor = 3
+)
+
+// Window is one party's credits. The zero value has no clients. It is safe for
+// concurrent use, as are its clients and their tickets.
+type Window struct {
+	mutex sync.Mutex // guards all fields, also those of the clients and tickets
+	// submitters holds the clients by submitter ID, and has no empty slice.
+	submitters map[string][]*Client
+	throughput throughput
+	processors processorDelay
+
+	// The fields below are the result of the latest division.
+	dividedAt time.Time
+	// busyCount clients have a demand, and saturatedCount of those are saturated.
+	busyCount, saturatedCount int
+	envelopeGap               time.Duration
+}
+
+// AddClient returns an account, which the caller must close.
+func (w *Window) AddClient(submitterID string) *Client {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.submitters == nil {
+		w.submitters = make(map[string][]*Client)
+	}
+	added := &Client{window: w, submitterID: submitterID}
+	w.submitters[submitterID], w.dividedAt = append(w.submitters[submitterID], added), time.Time{}
+	return added
+}
+
+// Status describes a window for metrics.
+type Status struct {
+	// TotalLimit is the sum of all grants.
+	TotalLimit float64
+	// BusyCount clients have a demand, and SaturatedCount of those are saturated.
+	BusyCount, SaturatedCount int
+}
+
+// GetStatus returns the state of the window at now.
+func (w *Window) GetStatus(now time.Time) Status {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.divideCredits(now)
+	status := Status{BusyCount: w.busyCount, SaturatedCount: w.saturatedCount}
+	for _, clients := range w.submitters {
+		for _, client := range clients {
+			status.TotalLimit += client.computeLimit(now)
+		}
+	}
+	return status
+}
+
+// computeEnvelopeGap makes envelopes larger if there are many clients, or if the processors are saturated.
+func (w *Window) computeEnvelopeGap(now time.Time) time.Duration {
+	clientGap := time.Duration(float64(gapUnit) * (math.Sqrt(float64(max(w.busyCount, 1))) - 1))
+	processorGap := max(w.processors.getDelay(now)-saturationDelay, 0) / processorGapDivisor
+	return min(clientGap+processorGap, maxEnvelopeGap)
+}
+
+// computeSharedCost returns the credits to divide. Their minimum shrinks in proportion if even that saturates the processors.
+func (w *Window) computeSharedCost(now time.Time) float64 {
+	overloadFactor := min(max(float64(w.processors.getDelay(now))/float64(saturationDelay), 1), maxOverloadFactor)
+	return max(w.throughput.getRate(now)*sharedDelay.Seconds(), initialCost/overloadFactor)
+}
+
+// computeCommitTime returns the part of a wait for a commit that is no queueing delay.
+func (w *Window) computeCommitTime(now time.Time, wait time.Duration) time.Duration {
+	return min(max(wait-w.processors.getDelay(now), 0), maxCommitTime)
+}
+
+// divideCredits sets the share of each client, unless that was done within divisionInterval.
+func (w *Window) divideCredits(now time.Time) {
+	if now.Sub(w.dividedAt) < divisionInterval {
+		return
+	}
+	w.countClients(now)
+	w.dividedAt, w.envelopeGap = now, w.computeEnvelopeGap(now)
+	groups := make([]clientGroup, 0, len(w.submitters))
+	submitterDemands := make([]float64, 0, len(w.submitters))
+	for _, clients := range w.submitters {
+		group := clientGroup{clients: clients, demands: make([]float64, len(clients))}
+		for i, client := range clients {
+			group.demands[i] = max(demandFactor*client.getDemandedCost()-client.computeOwnLimit(now), 0)
+			group.totalDemand += group.demands[i]
+		}
+		groups, submitterDemands = append(groups, group), append(submitterDemands, group.totalDemand)
+	}
+	for groupIndex, submitterShare := range divideFairly(w.computeSharedCost(now), submitterDemands) {
+		group := groups[groupIndex]
+		for i, share := range divideFairly(submitterShare, group.demands) {
+			group.clients[i].share = share
+		}
+	}
+}
+
+// clientGroup is the clients of one submitter, with the demand of each for shared credits.
+type clientGroup struct {
+	clients     []*Client
+	demands     []float64
+	totalDemand float64
+}
+
+func (w *Window) countClients(now time.Time) {
+	w.busyCount, w.saturatedCount = 0, 0
+	for _, clients := range w.submitters {
+		for _, client := range clients {
+			if client.getDemandedCost() < 1 {
+				continue
+			}
+			w.busyCount++
+			if client.isSaturated(now) {
+				w.saturatedCount++
+			}
+		}
+	}
+}
+
+// divideFairly returns the max-min fair shares of total. What exceeds all demands is divided
+// equally, so the shares add up to total, and clients that start together cannot each take all of it.
+func divideFairly(total float64, demands []float64) []float64 {
+	level, remainder := math.Inf(1), total
+	for i, demand := range slices.Sorted(slices.Values(demands)) {
+		if equalShare := remainder / float64(len(demands)-i); demand > equalShare {
+			level, remainder = equalShare, 0
+			break
+		}
+		remainder -= demand
+	}
+	shares := make([]float64, len(demands))
+	for i, demand := range demands {
+		shares[i] = min(demand, level) + remainder/float64(len(demands))
+	}
+	return shares
+}

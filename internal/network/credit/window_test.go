@@ -1,0 +1,111 @@
+package credit
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// The queue model in package sdk tests the window together with the clients' admission.
+
+var (
+	startTime  = time.Unix(1000, 0)
+	highDemand = Demand{Cost: 1e6}
+)
+
+func TestDivisionIsMaxMinFair(t *testing.T) {
+	for _, test := range []struct{ demands, expected []float64 }{
+		{[]float64{0, 0, 0}, []float64{30, 30, 30}},
+		{[]float64{60, 0, 0}, []float64{70, 10, 10}},
+		{[]float64{500, 10, 50}, []float64{40, 10, 40}},
+	} {
+		if shares := divideFairly(90, test.demands); !slices.Equal(shares, test.expected) {
+			t.Errorf("the demands %v got %v, expected %v", test.demands, shares, test.expected)
+		}
+	}
+}
+
+// stageTimes holds the duration of each stage of a submission. commit includes apply.
+type stageTimes struct{ intake, commit, apply, signing time.Duration }
+
+// runSubmissions opens an envelope of 500 requests every 50 ms for 3 s, and returns the time of the last event.
+func runSubmissions(client *Client, times stageTimes) (now time.Time) {
+	const step, stepCount = 10 * time.Millisecond, 300
+	tickets := make(map[time.Time]*Ticket)
+	for i := range stepCount {
+		now = startTime.Add(time.Duration(i) * step)
+		if i%5 == 0 {
+			tickets[now] = client.OpenTicket(now, 500, 150_000)
+			tickets[now].MarkSubmitted(now, times.intake)
+		}
+		if ticket := tickets[now.Add(-times.commit)]; ticket != nil {
+			ticket.MarkCommitted(now, times.apply)
+		}
+		if ticket := tickets[now.Add(-times.commit-times.signing)]; ticket != nil {
+			ticket.Close(now, true)
+		}
+	}
+	return now
+}
+
+func TestWindowFollowsQueueingDelayAndNotCommitTime(t *testing.T) {
+	const ms = time.Millisecond
+	for name, test := range map[string]struct {
+		times       stageTimes
+		isSaturated bool
+	}{
+		"slow disks":           {stageTimes{commit: 1000 * ms}, false},
+		"queue at the signers": {stageTimes{commit: 100 * ms, signing: 900 * ms}, true},
+		"queue at the chain":   {stageTimes{commit: 1000 * ms, apply: 900 * ms}, true},
+		"starved replica":      {stageTimes{intake: 50 * ms, commit: 1000 * ms}, true},
+	} {
+		client := new(Window).AddClient("backend")
+		grant := client.ComputeGrant(runSubmissions(client, test.times), highDemand)
+		if openCost := client.openedCost - client.closedCost; grant.IsSaturated != test.isSaturated || grant.Limit < openCost != test.isSaturated {
+			t.Errorf("%s: got %+v for %.0f open credits, expected fewer credits only if saturated is %t", name, grant, openCost, test.isSaturated)
+		}
+	}
+}
+
+func TestClientsThatStartTogetherShareOneWindow(t *testing.T) {
+	var w Window
+	clients := []*Client{w.AddClient("a"), w.AddClient("b"), w.AddClient("b")}
+	for _, client := range clients {
+		client.ComputeGrant(startTime, highDemand)
+	}
+	now := startTime.Add(divisionInterval)
+	for i, expected := range []float64{initialCost / 2, initialCost / 4, initialCost / 4} {
+		if limit := clients[i].ComputeGrant(now, highDemand).Limit; limit != expected+EnvelopeCost {
+			t.Errorf("client %d got %v credits, expected %v and one envelope", i, limit, expected)
+		}
+	}
+	clients[1].Close()
+	clients[2].Close()
+	if status, expected := w.GetStatus(now.Add(divisionInterval)), (Status{initialCost + EnvelopeCost, 1, 0}); status != expected {
+		t.Errorf("got %+v for the last client, expected %+v", status, expected)
+	}
+}
+
+func TestOnlyAnOverdraftBesideASaturatedClientYields(t *testing.T) {
+	for _, signingTime := range []time.Duration{0, time.Second} {
+		var w Window
+		other, flooder := w.AddClient("other"), w.AddClient("flooder")
+		now := runSubmissions(other, stageTimes{commit: 100 * time.Millisecond, signing: signingTime})
+		var tickets []*Ticket
+		for range 100 {
+			tickets = append(tickets, flooder.OpenTicket(now, 500, 150_000))
+		}
+		const callEnvelopeCount = 30
+		last := tickets[len(tickets)-1]
+		if tickets[callEnvelopeCount].MustYield(now) || last.MustYield(now) != (signingTime > 0) {
+			t.Errorf("beside a signing time of %v, the end of the largest call yields: %t, and the last ticket: %t",
+				signingTime, tickets[callEnvelopeCount].MustYield(now), last.MustYield(now))
+		}
+		for _, earlier := range tickets[:len(tickets)-callEnvelopeCount] {
+			earlier.Close(now, true)
+		}
+		if last.MustYield(now) {
+			t.Error("the last ticket yields after most earlier ones have ended")
+		}
+	}
+}

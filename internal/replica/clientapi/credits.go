@@ -1,0 +1,49 @@
+package clientapi
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/purlane/custody/internal/network/credit"
+	"github.com/purlane/custody/internal/platform/wait"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+const (
+	// maxResponseSize bounds the bytes that a client can claim to have paid for the response to one request.
+	maxResponseSize = 3 * protocol.MaxMessageSize
+	// yieldInterval separates the checks of a submission that exceeds its client's grant.
+	yieldInterval = 25 * time.Millisecond
+)
+
+func (s *Server) registerCreditMetrics() {
+	addGauge := func(name, help string, getValue func(credit.Status) float64) {
+		promauto.With(s.config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help},
+			func() float64 { return getValue(s.window.GetStatus(time.Now())) })
+	}
+	addGauge("custody_credit_window", "Credits that this party grants to all clients. A typical payout in flight takes one.",
+		func(status credit.Status) float64 { return status.TotalLimit })
+	addGauge("custody_credit_busy_clients", "Clients that have calls in progress.",
+		func(status credit.Status) float64 { return float64(status.BusyCount) })
+	addGauge("custody_credit_saturated_clients", "Busy clients whose work meets a queue.",
+		func(status credit.Status) float64 { return float64(status.SaturatedCount) })
+}
+
+func (c *connection) openTicket(envelope *protocol.Envelope, responseByteCount uint32) *credit.Ticket {
+	requestCount := len(envelope.Requests)
+	return c.credits.OpenTicket(time.Now(), requestCount, len(envelope.Bytes)+min(int(responseByteCount), requestCount*maxResponseSize))
+}
+
+// yieldToOthers waits while running exceeds its client's grant and others lack capacity, unless
+// the peers get its envelope ordered. It fails if ctx ends meanwhile.
+func (c *connection) yieldToOthers(ctx context.Context, running *submission, decided <-chan *decision) error {
+	for running.ticket != nil && len(decided) == 0 && running.ticket.MustYield(time.Now()) {
+		if wait.SleepFor(ctx, yieldInterval) != nil {
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,46 @@
+package clientapi
+
+import (
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/network/credit"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/replica/relay/relaytest"
+)
+
+func TestPongGrantsCreditsOnlyToASubmitter(t *testing.T) {
+	f := startFixture(t)
+	if grant := f.dialAs("backend").exchangePing().Grant; grant.GetCreditCount() < 1000 || grant.Saturated || grant.EnvelopeGapUs != 0 {
+		t.Errorf("the only submitter got %v, expected the whole window", grant)
+	}
+	if grant := f.dialAs("anonymous").exchangePing().Grant; grant != nil {
+		t.Errorf("an anonymous client got %v, expected nil", grant)
+	}
+}
+
+func TestEnvelopeBeyondTheGrantWaitsForEarlierOnesWhileOthersAreSaturated(t *testing.T) {
+	f := startFixture(t)
+	// A sample from the future does not decay during the test.
+	f.window.AddClient("other").OpenTicket(time.Now(), 1, 1).MarkSubmitted(time.Now().Add(time.Hour), time.Minute)
+	relaytest.WaitUntil(t, "the other client is saturated", func() bool { return f.window.GetStatus(time.Now()).SaturatedCount == 1 })
+	const requestCount, envelopeCount = 60, 12
+	flooder, envelope := f.dialAs("backend"), f.buildRequests("backend", requestCount)
+	for id := range uint64(envelopeCount) {
+		submit := &wire.Submit{SubmissionId: id, Envelope: envelope.Bytes, ResponseByteCount: requestCount * maxResponseSize}
+		flooder.Send(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: submit}})
+	}
+	flooder.exchangePing()
+	admittedCount := 1 + int(credit.MaxCallCost/credit.ComputeCost(requestCount, len(envelope.Bytes)+requestCount*maxResponseSize))
+	for range admittedCount {
+		<-f.submitted
+	}
+	time.Sleep(4 * yieldInterval)
+	if extraCount := len(f.submitted); extraCount > 1 {
+		t.Fatalf("%d of %d envelopes were submitted, expected at most %d", admittedCount+extraCount, envelopeCount, admittedCount+1)
+	}
+	for id := range uint64(admittedCount) {
+		flooder.Send(&wire.ClientRequest{Body: &wire.ClientRequest_Release{Release: id}})
+	}
+	relaytest.WaitUntil(t, "all envelopes are submitted", func() bool { return admittedCount+len(f.submitted) == envelopeCount })
+}
