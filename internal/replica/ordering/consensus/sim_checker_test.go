@@ -372,6 +372,9 @@ func (c *checker) checkDelivery(h *simHost, finalized protocol.FinalizedBlock) {
 	}
 	commitsBlock := func(subject Subject) bool { return subject.Kind == Finalize && subject.View >= block.View }
 	if block.Height < uint64(len(c.chain)) || slices.ContainsFunc(c.listRecent(c.certifiable), commitsBlock) {
+		for _, ancestor := range h.chain[min(len(c.chain)-1, len(h.chain)):] {
+			c.checkFinalBlock(h, ancestor.Block)
+		}
 		c.checkFinalBlock(h, block)
 	}
 }

@@ -25,8 +25,16 @@ func (d simDisk) cloneDisk() simDisk {
 	return simDisk{records: slices.Clip(d.records), blocks: slices.Clip(d.blocks), spool: slices.Clip(d.spool), isCopy: d.isCopy}
 }
 
-// simHost runs a consensus core and a mempool core as a replica does. While
-// it waits for an fsync, further inputs accumulate in the next Output.
+// simOutput is an Output that waits for its own and all earlier vote log records.
+type simOutput struct {
+	Output
+	// height is that of the host's chain after this Output.
+	height      int
+	hasRejoined bool
+}
+
+// simHost runs a consensus core and a mempool core as a replica does. One fsync
+// of the vote log covers all the outputs that were waiting at its start.
 type simHost struct {
 	sim   *simulation
 	index int
@@ -39,6 +47,9 @@ type simHost struct {
 	incarnation uint64
 	clockOffset time.Duration
 
+	// extraDiskDelay is added to each fsync of this host.
+	extraDiskDelay time.Duration
+
 	disk    simDisk
 	backups []simDisk
 	// chain is what the host has been given, of which disk.blocks is a prefix.
@@ -48,8 +59,8 @@ type simHost struct {
 	// completeHeight is the part of chain whose envelopes are all held.
 	completeHeight int
 
-	// writing is the Output whose records are not yet durable.
-	writing                          *Output
+	// writing has the outputs of the running fsync, and waiting the later ones.
+	writing, waiting                 []simOutput
 	isStoring, isSyncing, isSpooling bool
 	wakeAt                           time.Duration
 	// backlog holds the events that arrive while isPaused. Each then takes backlogDelay.
@@ -171,14 +182,14 @@ func (h *simHost) simulateCrash() {
 	}
 	s := h.sim
 	s.logf("host %d (%s) crashes at position %s", h.index, h.id, FormatView(h.core.certifiedView))
-	if w := h.writing; w != nil && !w.ReplaceRecords {
-		h.writeRecords(w.Records[:s.random.IntN(len(w.Records)+1)], false)
-	} else if w != nil && s.drawBool(0.5) {
-		h.writeRecords(w.Records, true)
+	if records, isReplacement := collectRecords(h.writing); !isReplacement {
+		h.writeRecords(records[:s.random.IntN(len(records)+1)], false)
+	} else if s.drawBool(0.5) {
+		h.writeRecords(records, true)
 	}
 	s.checker.observeVoteLog(h)
 	h.disk.blocks = h.chain[:len(h.disk.blocks)+s.random.IntN(h.getApplicableHeight()-len(h.disk.blocks)+1)]
-	h.core, h.writing, h.isStoring, h.isSyncing, h.isSpooling = nil, nil, false, false, false
+	h.core, h.writing, h.waiting, h.isStoring, h.isSyncing, h.isSpooling = nil, nil, nil, false, false, false
 	h.isPaused, h.backlog = false, nil
 	h.disconnectClient()
 	h.incarnation++
@@ -217,9 +228,7 @@ func (h *simHost) takeOutput() {
 	if h.pool.TakePayloadChange() {
 		h.core.Wake(h.getClock())
 	}
-	if h.writing == nil {
-		h.takeConsensusOutput()
-	}
+	h.takeConsensusOutput()
 	h.takeMempoolOutput()
 	if h.getApplicableHeight() > len(h.disk.blocks) && !h.isStoring {
 		h.startStoring()
@@ -242,14 +251,8 @@ func (h *simHost) takeConsensusOutput() {
 			IsNeeded: !h.isQuorumAhead(),
 		})
 	}
-	if len(output.Records) == 0 {
-		h.storableHeight = len(h.chain)
-		s.checker.observeRelease(h, output)
-		h.sendMessages(output.Messages)
-		h.sim.checker.checkReleasedBlocks(h, output)
-	} else {
-		h.startWriting(output)
-	}
+	h.waiting = append(h.waiting, simOutput{output, len(h.chain), h.core.recovery.rejoined})
+	h.startWriting()
 	if output.NeedsSync && !h.isSyncing {
 		h.isSyncing = true
 		h.scheduleAction(4*s.network.delay+s.drawDuration(50*time.Millisecond), h.syncFromPeer)
@@ -282,25 +285,51 @@ func (h *simHost) scheduleWake(deadline time.Time) {
 	})
 }
 
-func (h *simHost) startWriting(output Output) {
-	h.writing = &output
-	hasRejoined := h.core.recovery.rejoined
-	h.scheduleAction(h.sim.drawDiskDelay(), func() {
-		h.writeRecords(output.Records, output.ReplaceRecords)
-		h.writing, h.storableHeight = nil, len(h.chain)
-		h.sim.checker.observeRelease(h, output)
-		if hasRejoined {
-			h.sim.checker.observeRejoin(h.id)
+func collectRecords(outputs []simOutput) (records [][]byte, isReplacement bool) {
+	for _, output := range outputs {
+		if output.ReplaceRecords {
+			records, isReplacement = nil, true
 		}
-		h.sendMessages(output.Messages)
-		h.sim.checker.checkReleasedBlocks(h, output)
+		records = append(records, output.Records...)
+	}
+	return records, isReplacement
+}
+
+// startWriting releases the outputs that need no fsync, and starts one for the others.
+func (h *simHost) startWriting() {
+	if h.writing != nil {
+		return
+	}
+	for ; len(h.waiting) > 0 && len(h.waiting[0].Records) == 0; h.waiting = h.waiting[1:] {
+		h.releaseOutput(h.waiting[0])
+	}
+	if len(h.waiting) == 0 {
+		return
+	}
+	h.writing, h.waiting = h.waiting, nil
+	h.scheduleAction(h.drawDiskDelay(), func() {
+		h.writeRecords(collectRecords(h.writing))
+		for _, output := range h.writing {
+			h.releaseOutput(output)
+		}
+		h.writing = nil
 	})
+}
+
+func (h *simHost) releaseOutput(output simOutput) {
+	h.storableHeight = output.height
+	h.sim.checker.observeRelease(h, output.Output)
+	if output.hasRejoined && len(output.Records) > 0 {
+		h.sim.checker.observeRejoin(h.id)
+	}
+	h.sendMessages(output.Messages)
+	h.sim.checker.checkReleasedBlocks(h, output.Output)
 }
 
 func (h *simHost) startStoring() {
 	h.isStoring = true
 	height := h.getApplicableHeight()
-	h.scheduleAction(h.sim.drawDuration(h.sim.storeDelay), func() {
+	h.scheduleAction(h.extraDiskDelay+h.sim.drawDuration(h.sim.storeDelay), func() {
 		for range height - len(h.disk.blocks) {
 			h.pool.MarkApplied()
 		}

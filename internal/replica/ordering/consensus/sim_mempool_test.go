@@ -149,7 +149,7 @@ func (h *simHost) takeMempoolOutput() {
 func (h *simHost) startSpooling(envelopes []*protocol.Envelope) {
 	h.isSpooling = len(envelopes) > 0
 	if h.isSpooling {
-		h.scheduleAction(h.sim.drawDiskDelay(), func() {
+		h.scheduleAction(h.drawDiskDelay(), func() {
 			h.isSpooling, h.disk.spool = false, append(h.disk.spool, envelopes...)
 			h.pool.MarkSpooled(envelopes)
 		})

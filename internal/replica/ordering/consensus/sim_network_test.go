@@ -191,8 +191,8 @@ func (s *simulation) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(s.random.Int64N(int64(limit) + 1))
 }
 
-func (s *simulation) drawDiskDelay() time.Duration {
-	return s.minDiskDelay + s.drawDuration(s.diskDelay)
+func (h *simHost) drawDiskDelay() time.Duration {
+	return h.extraDiskDelay + h.sim.minDiskDelay + h.sim.drawDuration(h.sim.diskDelay)
 }
 
 func drawElement[T any](s *simulation, elements ...T) T {
