@@ -1,6 +1,6 @@
-# Three term changes at the highest margin take over 2 s on a slow network
+# Three term changes at the highest margin took over 2 s on a slow network
 
-Status: open. Rank 2.
+Status: fixed. Rank 2.
 
 **Found by** the liveness simulation, at seed 430177, in one of 671,000 schedules.
 
@@ -17,4 +17,9 @@ An earlier run of a million seeds had one wait of 9.1 s, for an envelope sent wh
 | a maximum of 200 ms | 902 and 1,442 ms. But a submitter alone then ends terms at will: six cases of `TestReadyEnvelopesWithDifferentHoldersEndNoTerm` fail, since the extension for fetches has the same limit. |
 | a maximum that falls as the round trip rises (not built) | The measured round trip also rises with a slow disk or host. It would shorten the timeout for a [starved cluster](starved-cluster.md), which is the commoner and longer failure. |
 
-**Test.** `TestThreeTermChangesAtHighestMarginKeepPromisedLatency` requires the promise at 30 ms, and is an expected failure at 90 ms.
+**Fix.** [The margin now decays](../quorum-response-time.md), by half in 4 s, where it stayed at 400 ms for a minute. Replaced leaders raise it to at most 350 ms while blocks are finalized, and the extension
+for fetches has its own limit. The directed version takes 1,276 ms at a round trip of 30 ms and 1,818 ms at 90 ms.
+
+**Cost.** A quorum that is really slow now gets a longer timeout than before, and so does a faulty leader during that time and for some seconds afterwards.
+
+**Test.** `TestThreeTermChangesAtHighestMarginKeepPromisedLatency` requires the promise at both round trips, from the highest state that replaced leaders can leave behind.

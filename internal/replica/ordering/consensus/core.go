@@ -83,12 +83,13 @@ type Core struct {
 	// broadcastAt is the time of the last message to all peers.
 	broadcastAt instant
 
-	term     termState
-	chain    chain
-	peers    [protocol.PartyCount + 1]peer
-	timing   timing
-	recovery recovery
-	voteLog  voteLog
+	term      termState
+	chain     chain
+	peers     [protocol.PartyCount + 1]peer
+	timing    timing
+	estimator marginEstimator
+	recovery  recovery
+	voteLog   voteLog
 }
 
 // New restores a Core from stored and starts recovery. The host must call
@@ -120,6 +121,7 @@ func newCore(config Config, clusterID protocol.Digest, scheme signatureScheme, l
 		nullifyTallies: make(map[Subject]*tally),
 		chain:          newChain(stored.Finalized),
 		recovery:       recovery{challenge: config.Challenge, answeredAt: never, quorumAt: never, catchUpView: unknownView},
+		estimator:      marginEstimator{measuringSince: never},
 		changed:        true,
 
 		changeProbeBudget: rate.NewLimiter(rate.Every(keepaliveInterval), changeProbeBurst),
@@ -157,7 +159,7 @@ func (c *Core) Receive(now time.Time, from protocol.PartyID, data []byte) {
 	c.setTime(now)
 	// The end of a silence can change the term that this party asks for.
 	c.changed = c.changed || c.isSilent(from)
-	c.peers[from].recordMessage(c.now)
+	c.peers[from].heardAt = c.now
 	switch message := message.(type) {
 	case *Vote:
 		c.handleVote(from, message)
@@ -176,6 +178,7 @@ func (c *Core) Receive(now time.Time, from protocol.PartyID, data []byte) {
 	case *BackfillBlock:
 		c.handleBackfillBlock(message.Block)
 	}
+	c.recordResponse(from)
 	c.applyRules()
 }
 
@@ -280,6 +283,7 @@ func (c *Core) applyRules() {
 		c.castDueVotes()
 		if !c.changed {
 			c.updateDueTime()
+			c.updateMargin()
 			c.updateTargetTerm()
 			c.probePeers()
 		}

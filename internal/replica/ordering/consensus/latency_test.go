@@ -301,12 +301,11 @@ func TestTimeoutsBackOffUntilSlowBlocksFit(t *testing.T) {
 	}
 }
 
-// raiseMargins gives every party the margin that follows several replaced leaders.
+// raiseMargins gives every party the highest state that replaced leaders can leave behind while
+// blocks are finalized.
 func raiseMargins(s *simulation) {
 	for _, h := range s.hosts {
-		for index := range h.core.timing.countedUntil {
-			h.core.timing.countedUntil[index] = h.core.now + health.FaultWindow
-		}
+		h.core.estimator.margin, h.core.estimator.failedTermCount = maxProgressMargin, protocol.PartyCount
 	}
 }
 
@@ -315,7 +314,7 @@ func TestLateLeadersAtHighestMarginKeepPromisedLatency(t *testing.T) {
 	t.Parallel()
 	for _, roundTrip := range listRoundTrips() {
 		var maxToleratedDelay time.Duration
-		for delay := 3 * timeoutMargin; delay < timeoutMargin<<maxMarginBackoff; delay += 2 * timeoutMargin {
+		for delay := 3 * timeoutMargin; delay < maxExtension; delay += 2 * timeoutMargin {
 			s := startCluster(t, roundTrip)
 			raiseMargins(s)
 			hosts, term := getLeaders(s), s.checker.counts.terms
@@ -337,8 +336,10 @@ func TestLateLeadersAtHighestMarginKeepPromisedLatency(t *testing.T) {
 }
 
 // startClusterWithFalseEchoes lets parties 6 and 7 add a second to every sample of the round trip.
+// An fsync takes no time, so every true sample is 30 to 32 ms.
 func startClusterWithFalseEchoes(t *testing.T) *simulation {
 	s := startCluster(t, 30*time.Millisecond)
+	s.diskDelay = 0
 	s.intercept = func(from, to *simHost, data []byte) bool {
 		if data[1] != typeProbe || from.id < 6 {
 			return true
@@ -423,8 +424,8 @@ func TestBrieflyPausedLeadersDoNotCountTowardsMargin(t *testing.T) {
 		measureLatencies(t, s, 500*time.Millisecond)
 	}
 	for _, h := range s.hosts {
-		if countedUntil := h.core.timing.countedUntil; slices.Max(countedUntil[:]) != 0 {
-			t.Errorf("%s counts replaced leaders until %v, expected none", h.id, countedUntil)
+		if margin := h.core.getMargin(); margin != timeoutMargin {
+			t.Errorf("%s has the margin %s, expected %s", h.id, margin, timeoutMargin)
 		}
 	}
 }

@@ -17,8 +17,6 @@ const (
 	// minAbsence is the silence from which a peer counts as absent. It exceeds TCP's lowest
 	// retransmission timeout. The round trip leaves such a peer out, so this must not depend on that.
 	minAbsence = 300 * time.Millisecond
-	// maxReturnTime bounds the time for which a past absence explains a timeout.
-	maxReturnTime = time.Second
 	// forgeryPenalty is how long a peer's relayed signatures are ignored after an
 	// invalid one. An honest peer relays none.
 	forgeryPenalty = time.Second
@@ -26,10 +24,8 @@ const (
 
 // peer is what this party knows about another one.
 type peer struct {
-	heardAt instant
-	// returningUntil is the time by which the peer has worked off its last absence.
-	returningUntil instant
-	disconnected   bool
+	heardAt      instant
+	disconnected bool
 	// probe is the last one received.
 	probe Probe
 	// timestampUS is that of the last probe that did not wait through a pause of this
@@ -61,13 +57,6 @@ func newPeer() peer {
 		answerBudget:     rate.NewLimiter(answerRate, answerBurst),
 		emptyBlockBudget: rate.NewLimiter(rate.Every(heartbeatInterval), emptyBlockBurst),
 	}
-}
-
-func (p *peer) recordMessage(now instant) {
-	if absence := now - p.heardAt; absence >= minAbsence {
-		p.returningUntil = now + min(absence, maxReturnTime)
-	}
-	p.heardAt = now
 }
 
 func (p *peer) recordVote(vote *Vote) {
@@ -108,7 +97,7 @@ func (c *Core) probePeers() {
 	if isOverdue || len(c.output.Messages) > 0 {
 		sendAt = c.sentProbeAt + c.limits.probeInterval
 	}
-	if _, voting := c.classifyPeers(); c.mayVote() && voting.Count() >= protocol.Quorum-1 {
+	if c.hasVotingQuorum() {
 		sendAt = min(sendAt, max(c.timing.dueAt, c.broadcastAt)+keepaliveInterval)
 	}
 	if c.mayVote() != c.sentProbe.Voting || c.term.target != c.sentProbe.TargetTerm || isOverdue && !c.sentProbe.Overdue {
@@ -232,4 +221,10 @@ func (c *Core) classifyPeers() (reachable, voting protocol.PartySet) {
 		}
 	}
 	return reachable, voting
+}
+
+// hasVotingQuorum reports whether this party and four reachable peers vote.
+func (c *Core) hasVotingQuorum() bool {
+	_, voting := c.classifyPeers()
+	return c.mayVote() && voting.Count() >= protocol.Quorum-1
 }

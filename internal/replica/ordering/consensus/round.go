@@ -242,7 +242,6 @@ func (c *Core) storeCertificate(certificate *Certificate) {
 
 func (c *Core) storeFinalization(finalization *Certificate) {
 	view := finalization.View
-	c.timing.timeoutsSinceFinalization = 0
 	c.finalization, c.finalizedView, c.finalizedAt = finalization, view, c.now
 	c.notarizations = slices.DeleteFunc(c.notarizations, func(notarization *Certificate) bool { return notarization.View <= view })
 	maps.DeleteFunc(c.rounds, func(roundView uint64, _ *round) bool { return roundView <= view })

@@ -79,7 +79,7 @@ func startExtension(t *testing.T) *fixture {
 
 func TestExtensionEndsAtHighestMargin(t *testing.T) {
 	f := startExtension(t)
-	f.advanceClock(timeoutMargin<<maxMarginBackoff - 3*timeoutMargin)
+	f.advanceClock(maxExtension - 3*timeoutMargin)
 	f.expectTarget(0)
 	f.advanceClock(timeoutMargin)
 	f.expectTarget(2)
@@ -346,21 +346,4 @@ func TestAlternatingTargetsAreNotAmplified(t *testing.T) {
 	}
 	f.advanceClock(keepaliveInterval)
 	f.expectTarget(0)
-}
-
-func TestPartyWithHighMarginDoesNotCountStoppedLeader(t *testing.T) {
-	t.Parallel()
-	s := startCluster(t, 30*time.Millisecond)
-	leader := getLeaders(s)[0]
-	observer := getLaterHost(leader, 3).core
-	for i := range observer.timing.countedUntil {
-		observer.timing.countedUntil[i] = never
-	}
-	observer.timing.countedUntil[leader.index] = 0
-	measureLatencies(t, s, 100*time.Millisecond)
-	leader.pauseFor(time.Second)
-	measureLatencies(t, s, 500*time.Millisecond)
-	if until := observer.timing.countedUntil[leader.index]; until != 0 || getLeaders(s)[0] == leader {
-		t.Errorf("%s leads and %s is counted until %s, expected a new leader and no count", getLeaders(s)[0].id, leader.id, until)
-	}
 }

@@ -3,24 +3,20 @@ package consensus
 import (
 	"time"
 
-	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/protocol"
 )
 
 const (
-	// timeoutMargin, plus one delay for each step of a finalization, is the leader timeout.
+	// timeoutMargin, plus one delay for each step of a finalization, is the least leader timeout.
 	// It absorbs the block interval, scheduling and fsyncs. A faulty leader can add nearly
 	// this margin and one delay to every envelope without being replaced.
 	timeoutMargin = 50 * time.Millisecond
 	// keepaliveInterval is the longest that a party sends nothing while a finalization is
 	// due. So its peers know whether it could succeed the leader when that times out.
 	keepaliveInterval = timeoutMargin / 3
-	// maxMarginBackoff bounds the doublings of the margin. Two faulty leaders in a
-	// row then cost under 2 s at a round trip of 80 ms.
-	maxMarginBackoff = 3
-	// maxStallBackoff is the number of doublings of the whole timeout while terms
-	// finalize nothing.
-	maxStallBackoff = 5
+	// maxExtension, plus one delay, is the longest that fetches can postpone a timeout. Two
+	// faulty leaders in a row then cost under 2 s at a round trip of 80 ms.
+	maxExtension = 8 * timeoutMargin
 )
 
 // The steps from a ready envelope to its finalization, as numbers of one-way delays.
@@ -44,11 +40,6 @@ type timing struct {
 	pauseEndedAt instant
 	// extendedUntil is one leader timeout after a late step was last seen to wait for fetches.
 	extendedUntil instant
-
-	timeoutsSinceFinalization int
-	// countedUntil holds, at index i-1, the end of the window that began when party i
-	// was last replaced as the leader although it was running.
-	countedUntil [protocol.PartyCount]instant
 }
 
 func (t *timing) getDelay() time.Duration { return t.roundTrip / 2 }
@@ -60,7 +51,7 @@ func (c *Core) detectPause() {
 	if lateness <= timeoutMargin {
 		return
 	}
-	t.pauseEndedAt = c.now
+	t.pauseEndedAt, c.estimator.measuringSince = c.now, never
 	if t.observingSince < t.dueAt {
 		t.observingSince = c.now
 	}
@@ -85,51 +76,9 @@ func (c *Core) updateDueTime() {
 	t.dueAt = max(t.dueAt, t.observingSince)
 }
 
-// getMargin returns timeoutMargin with its back-off, which rests only on evidence that the
-// faulty parties cannot make: three other leaders that were replaced while running, or a third
-// timeout without a finalization.
-func (c *Core) getMargin() time.Duration {
-	t := &c.timing
-	replacedCount := 0
-	for i, until := range t.countedUntil {
-		if c.now < until && protocol.PartyID(i+1) != GetLeader(c.certifiedView) {
-			replacedCount++
-		}
-	}
-	// The evidence takes three term changes to gather, so each further one counts twice.
-	marginBackoff := min(2*max(replacedCount-protocol.MaxFaulty, 0), maxMarginBackoff)
-	stallBackoff := min(max(t.timeoutsSinceFinalization-protocol.MaxFaulty, 0), maxStallBackoff)
-	delays := stepFinalization * t.getDelay()
-	// On a slow network the margin must still cover a retransmission, or the fetch of an envelope.
-	return max(t.roundTrip, timeoutMargin<<marginBackoff, (delays+timeoutMargin)<<stallBackoff-delays)
-}
-
 // getStepTimeout returns the time from a due finalization by which step must be complete.
 func (c *Core) getStepTimeout(step time.Duration) time.Duration {
 	return step*c.timing.getDelay() + c.getMargin()
-}
-
-// countTermChange is called just before this party leaves its term. A timeout suggests that
-// the margin is too short for the present load, unless the leader or the quorum was absent.
-func (c *Core) countTermChange() {
-	t, leader := &c.timing, GetLeader(c.certifiedView)
-	hasTimedOut := c.now < c.term.timedOutUntil
-	if hasTimedOut {
-		t.timeoutsSinceFinalization++
-	}
-	absentCount := 0
-	for _, id := range c.others.ListMembers() {
-		if c.isSilent(id) || c.now < c.peers[id].returningUntil {
-			absentCount++
-		}
-	}
-	// The limit on the leader's silence has no back-off. Otherwise a party with a high
-	// margin would count leaders that had stopped, and keep its margin high.
-	isRunning := leader == c.self && hasTimedOut || c.isVoting(leader) && c.now < c.peers[leader].heardAt+t.roundTrip+timeoutMargin
-	// If this party has not timed out in a term of that length, another honest one has.
-	if isRunning && absentCount <= protocol.MaxFaulty && c.now >= c.term.enteredAt+c.getStepTimeout(stepVote) {
-		t.countedUntil[leader-1] = c.now + health.FaultWindow
-	}
 }
 
 func (c *Core) isLeaderSuspected() bool {
@@ -142,7 +91,8 @@ func (c *Core) isLeaderSuspected() bool {
 	if leader != c.self && !c.isVoting(leader) && c.hasReached(c.timing.dueAt) {
 		return true
 	}
-	if !c.hasTimedOut() {
+	// No leader can finalize while the quorum itself is late.
+	if !c.hasTimedOut() || c.getMeasuredMargin() > c.getMargin() {
 		return false
 	}
 	c.extendTimeout()
@@ -154,7 +104,9 @@ func (c *Core) isLeaderSuspected() bool {
 }
 
 // getTimeoutStart returns the time from which the steps are timed.
-func (c *Core) getTimeoutStart() instant { return max(c.timing.dueAt, c.term.enteredAt) }
+func (c *Core) getTimeoutStart() instant {
+	return max(c.timing.dueAt, c.term.enteredAt, c.estimator.underestimatedAt)
+}
 
 // extendTimeout restarts the timeout while voters fetch envelopes that the leader had to
 // propose. A submitter causes that by omitting other voters for each envelope.
@@ -164,9 +116,8 @@ func (c *Core) extendTimeout() {
 	}
 }
 
-// isTimeoutExtended limits the extension to what the highest margin allows for the first step.
 func (c *Core) isTimeoutExtended() bool {
-	limit := c.getTimeoutStart() + stepVote*c.timing.getDelay() + timeoutMargin<<maxMarginBackoff
+	limit := c.getTimeoutStart() + stepVote*c.timing.getDelay() + maxExtension
 	return !c.hasReached(min(c.timing.extendedUntil, limit))
 }
 

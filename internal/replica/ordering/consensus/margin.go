@@ -1,0 +1,115 @@
+package consensus
+
+import (
+	"math"
+	"time"
+
+	"github.com/purlane/custody/internal/network/health"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+const (
+	// responseTimeFactor is the number of response times in a margin. A finalization waits for
+	// the quorum three times, and each time for a running fsync or a paused host too.
+	responseTimeFactor = 5
+	// expectedResponseTime is the highest response time of a quorum that is not slow.
+	expectedResponseTime = keepaliveInterval * 6 / 5
+	// marginHalfLife is the time in which a raised margin decays by half. A shorter one replaces
+	// more leaders on starved hosts, and a longer one gives faulty leaders more time afterwards.
+	marginHalfLife = 4 * time.Second
+	// maxProgressMargin bounds the margin that timeouts give while one of the last two terms has
+	// finalized a block. Three failed leaders then cost under 2 s at a round trip of 90 ms.
+	maxProgressMargin = 7 * timeoutMargin
+	// maxMargin exceeds a finalization on disks whose fsync takes a second.
+	maxMargin = 4 * health.ResponseTimeout
+)
+
+// marginEstimator raises the margin of the leader timeout while the quorum is slow. It measures
+// the response time: how long it takes until four voting peers have each sent a message, while
+// a finalization is due. A party has four honest peers, which send keepalives whatever the
+// leader does, so two faulty parties cannot make that time longer than those take.
+type marginEstimator struct {
+	// margin has decayed until decayedAt.
+	margin    time.Duration
+	decayedAt instant
+	// measuringSince is the start of the current measurement, or never.
+	measuringSince instant
+	responders     protocol.PartySet
+	// underestimatedAt is the end of the last measurement that asked for more than twice the margin.
+	underestimatedAt instant
+	// failedTermCount is the number of consecutive terms that countTermChange has counted.
+	failedTermCount int
+}
+
+// getMargin returns the part of the leader timeout that exceeds the delays of its steps.
+func (c *Core) getMargin() time.Duration {
+	// On a slow network the margin must still cover a retransmission, or the fetch of an envelope.
+	return max(timeoutMargin, c.timing.roundTrip, c.estimator.margin)
+}
+
+// updateMargin decays the margin, and limits the measurement to the time in which keepalives arrive.
+func (c *Core) updateMargin() {
+	e := &c.estimator
+	halfLifeCount := float64(c.now-e.decayedAt) / float64(marginHalfLife)
+	e.margin, e.decayedAt = time.Duration(float64(e.margin)*math.Exp2(-halfLifeCount)), c.now
+	if !c.hasVotingQuorum() || !c.hasReached(c.timing.dueAt+c.timing.getDelay()) {
+		e.measuringSince = never
+	} else if e.measuringSince == never {
+		e.measuringSince, e.responders = c.now, 0
+	}
+}
+
+// getMeasuredMargin returns the margin that the current measurement would ask for if it ended now.
+func (c *Core) getMeasuredMargin() time.Duration {
+	responseTime := max(c.now-c.estimator.measuringSince, 0)
+	return min(c.timing.roundTrip+responseTimeFactor*(responseTime-expectedResponseTime), maxMargin)
+}
+
+// recordResponse is called for each message from a peer.
+func (c *Core) recordResponse(from protocol.PartyID) {
+	e := &c.estimator
+	if e.measuringSince == never || !c.peers[from].probe.Voting {
+		return
+	}
+	e.responders = e.responders.With(from)
+	if e.responders.Count() < protocol.Quorum-1 {
+		return
+	}
+	measured := c.getMeasuredMargin()
+	c.raiseMargin(measured)
+	if measured > e.margin {
+		e.underestimatedAt = c.now
+	}
+	e.measuringSince, e.responders = c.now, 0
+}
+
+// raiseMargin at most doubles the margin, so that a single outage gives a faulty leader little time.
+func (c *Core) raiseMargin(margin time.Duration) {
+	c.estimator.margin = max(c.estimator.margin, min(margin, 2*c.getMargin()))
+}
+
+// countTermChange is called just before this party leaves its term. It doubles the margin for
+// delays that the response time does not show. That takes timeouts in three consecutive
+// terms, which have three different leaders.
+func (c *Core) countTermChange() {
+	e := &c.estimator
+	if c.now > c.term.enteredAt+health.FaultWindow {
+		e.failedTermCount = 0
+	}
+	if c.now >= c.term.timedOutUntil {
+		return
+	}
+	// A leader that has worked and then stopped shows nothing about the margin.
+	if GetTerm(c.finalizedView) == c.getTerm() && !c.isAvailable(GetLeader(c.certifiedView)) {
+		e.failedTermCount = 0
+		return
+	}
+	e.failedTermCount++
+	switch {
+	case e.failedTermCount <= protocol.MaxFaulty:
+	case c.getTerm() < GetTerm(c.finalizedView)+protocol.MaxFaulty:
+		c.raiseMargin(maxProgressMargin)
+	default:
+		c.raiseMargin(maxMargin)
+	}
+}
