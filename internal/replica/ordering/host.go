@@ -74,9 +74,15 @@ type Host struct {
 	events  chan func(now time.Time)
 	stopped chan struct{}
 	// outputs, spoolBatches and queries are the inputs of writeVotes, writeSpool and answerQueries.
-	outputs      chan pendingOutput
+	outputs      chan consensus.Output
 	spoolBatches chan spoolBatch
 	queries      [protocol.PartyCount + 1]chan mempool.Query
+
+	// blocks is the input of appendBlocks. It has room for every block that the mempool has not seen applied.
+	blocks chan completeBlock
+	// writeVotes records the Sequence of the last durable output, and then sends sequenceSignal.
+	durableSequence atomic.Uint64
+	sequenceSignal  chan struct{}
 
 	// headerRequests and ranges are the inputs of fetchHeaders and fetchRanges. They never block the loop.
 	headerRequests chan uint64
@@ -107,8 +113,9 @@ func New(configuration Config, last protocol.FinalizedBlock) (_ *Host, err error
 	h := &Host{
 		config: configuration, metrics: newMetrics(configuration.Metrics),
 		events: make(chan func(time.Time)), stopped: make(chan struct{}),
-		outputs: make(chan pendingOutput, maxPendingOutputs), spoolBatches: make(chan spoolBatch, 1),
+		outputs: make(chan consensus.Output, maxPendingOutputs), spoolBatches: make(chan spoolBatch, 1),
 		headerRequests: make(chan uint64, 1), ranges: make(chan []protocol.EnvelopeLocation, maxOpenRanges),
+		blocks: make(chan completeBlock, mempool.MaxQueuedBlocks), sequenceSignal: make(chan struct{}, 1),
 		durableSignal: make(chan struct{}, 1),
 		loop: loopState{
 			pool:          mempool.New(poolConfig, now),
@@ -154,6 +161,7 @@ func (h *Host) Run(ctx context.Context) error {
 	})
 	group.Go(func() error { return h.writeVotes(ctx) })
 	group.Go(func() error { return h.writeSpool(ctx) })
+	group.Go(func() error { h.appendBlocks(ctx); return nil })
 	group.Go(func() error { h.fetchHeaders(ctx); return nil })
 	for range maxOpenRanges {
 		group.Go(func() error { h.fetchRanges(ctx); return nil })

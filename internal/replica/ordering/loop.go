@@ -114,7 +114,7 @@ func (h *Host) takeChainProgress(now time.Time) {
 // dispatchOutputs hands on the work of both cores and returns their earlier deadline.
 func (h *Host) dispatchOutputs(ctx context.Context, now time.Time) time.Time {
 	l := &h.loop
-	output := pendingOutput{Output: l.core.TakeOutput()}
+	output := l.core.TakeOutput()
 	if len(output.Finalized) > 0 {
 		l.deliveredHeight = output.Finalized[len(output.Finalized)-1].Block.Height
 		l.pool.AddFinalized(output.Finalized)
@@ -128,9 +128,9 @@ func (h *Host) dispatchOutputs(ctx context.Context, now time.Time) time.Time {
 		for position, ref := range finalized.Block.Envelopes {
 			envelopes[position] = l.prepared[ref.Digest]
 		}
-		output.blocks = append(output.blocks, completeBlock{finalized, envelopes})
+		h.blocks <- completeBlock{finalized, envelopes, output.RequiredSequence}
 	}
-	if output.hasRecords() || len(output.Messages) > 0 || len(output.blocks) > 0 {
+	if len(output.Records) > 0 || len(output.Messages) > 0 {
 		select {
 		case h.outputs <- output:
 		case <-ctx.Done():

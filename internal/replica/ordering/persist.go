@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/ordering/consensus"
 	"github.com/purlane/custody/internal/replica/state"
@@ -24,23 +25,17 @@ const maxPendingOutputs = 1024
 // gets an fsync of its own. Under load the next write comes sooner.
 const markerSyncDelay = 100 * time.Millisecond
 
-// pendingOutput is work that waits for its own and all earlier vote log records.
-type pendingOutput struct {
-	consensus.Output
-	blocks []completeBlock
-}
-
+// completeBlock waits until the vote log is durable up to requiredSequence.
 type completeBlock struct {
 	protocol.FinalizedBlock
-	envelopes []*state.Prepared
+	envelopes        []*state.Prepared
+	requiredSequence uint64
 }
 
 type spoolBatch struct {
 	envelopes     []*protocol.Envelope
 	durableTimeMS uint64
 }
-
-func (o pendingOutput) hasRecords() bool { return len(o.Records) > 0 || o.ReplaceRecords }
 
 // GetVoteLogPath returns the path of the vote log in dataDirectory.
 func GetVoteLogPath(dataDirectory string) string { return filepath.Join(dataDirectory, "votes.log") }
@@ -72,9 +67,9 @@ func OpenVoteLog(dataDirectory string, logger *slog.Logger) (*durable.RecordLog,
 }
 
 // writeVotes persists the records of all waiting outputs with one fsync, and only
-// then releases their messages and blocks.
+// then releases their messages.
 func (h *Host) writeVotes(ctx context.Context) error {
-	var batch []pendingOutput
+	var batch []consensus.Output
 	markerTimer := time.NewTimer(markerSyncDelay)
 	defer markerTimer.Stop()
 	for {
@@ -87,8 +82,8 @@ func (h *Host) writeVotes(ctx context.Context) error {
 			}
 			continue
 		case output := <-h.outputs:
-			if !output.hasRecords() {
-				h.releaseOutput(output)
+			if len(output.Records) == 0 {
+				h.sendMessages(output)
 				continue
 			}
 			batch = append(batch, output)
@@ -100,14 +95,16 @@ func (h *Host) writeVotes(ctx context.Context) error {
 			return fmt.Errorf("write the vote log: %w", err)
 		}
 		for _, output := range batch {
-			h.releaseOutput(output)
+			h.sendMessages(output)
 		}
+		h.durableSequence.Store(batch[len(batch)-1].Sequence)
+		wait.SendSignal(h.sequenceSignal)
 		batch = slices.Delete(batch, 0, len(batch))
 		markerTimer.Reset(markerSyncDelay)
 	}
 }
 
-func (h *Host) persistRecords(batch []pendingOutput) error {
+func (h *Host) persistRecords(batch []consensus.Output) error {
 	var records [][]byte
 	isReplacement := false
 	for _, output := range batch {
@@ -125,12 +122,28 @@ func (h *Host) persistRecords(batch []pendingOutput) error {
 	return h.voteLog.Sync()
 }
 
-func (h *Host) releaseOutput(output pendingOutput) {
+func (h *Host) sendMessages(output consensus.Output) {
 	for _, message := range output.Messages {
 		h.config.Consensus.Send(message.To, message.Data)
 	}
-	for _, block := range output.blocks {
-		h.config.Chain.Append(block.FinalizedBlock, block.envelopes)
+}
+
+// appendBlocks passes the blocks to the chain in order. Most wait for no fsync of the vote log.
+func (h *Host) appendBlocks(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case block := <-h.blocks:
+			for h.durableSequence.Load() < block.requiredSequence {
+				select {
+				case <-ctx.Done():
+					return
+				case <-h.sequenceSignal:
+				}
+			}
+			h.config.Chain.Append(block.FinalizedBlock, block.envelopes)
+		}
 	}
 }
 

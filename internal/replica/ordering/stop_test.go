@@ -71,12 +71,13 @@ func TestStoppingLoopQueuesNoBlockAfterADiscardedOne(t *testing.T) {
 		host.runLoop(ctx)
 		cancel()
 		for range len(host.outputs) {
-			for _, queued := range (<-host.outputs).blocks {
-				if queued.Block.Height != expectedHeight {
-					t.Fatalf("the loop queued block %d, expected %d or none", queued.Block.Height, expectedHeight)
-				}
-				expectedHeight++
+			<-host.outputs
+		}
+		for range len(host.blocks) {
+			if height := (<-host.blocks).Block.Height; height != expectedHeight {
+				t.Fatalf("the loop queued block %d, expected %d or none", height, expectedHeight)
 			}
+			expectedHeight++
 		}
 	}
 }

@@ -233,6 +233,7 @@ func (c *Core) NotifyStored(now time.Time, height uint64) {
 func (c *Core) TakeOutput() Output {
 	c.compactVoteLog()
 	output := c.output
+	output.Sequence, output.RequiredSequence = c.advanceSequences()
 	output.NeedsSync = c.chain.needsSync
 	output.Deadline = c.start.Add(c.deadline)
 	c.output = Output{}

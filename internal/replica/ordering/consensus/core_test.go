@@ -218,3 +218,51 @@ func TestNewRejectsForeignVoteLog(t *testing.T) {
 		}
 	}
 }
+
+// rejoinCore finalizes enough blocks for the party to rejoin, and returns the last.
+func (f *fixture) rejoinCore() *protocol.Block {
+	blocks := f.makeChain(1, 3*protocol.PipelineDepth, nil)
+	f.finalizeBlocks(blocks...)
+	f.receiveAllProbes()
+	f.expectPhase(PhaseRejoined)
+	return blocks[len(blocks)-1]
+}
+
+// Each block is notarized before the previous one is finalized, so the vote log is never idle.
+func TestBlockWaitsOnlyForOwnVoteInItsCertificate(t *testing.T) {
+	f := newFixture(t)
+	first := f.makeBlock(MakeView(1, 3*protocol.PipelineDepth+1), f.rejoinCore())
+	second := f.makeBlock(first.View+1, first)
+	var voteSequences []uint64
+	for _, block := range []*protocol.Block{first, second} {
+		f.receiveProposal(block)
+		f.receiveVotes(makeSubject(Notarize, block), 2, 3, 4)
+		voteSequences = append(voteSequences, f.lastOutput.Sequence)
+	}
+	f.receiveProposal(f.makeBlock(second.View+1, second))
+
+	f.receiveMessage(1, makeCertificate(makeSubject(Finalize, first)))
+	if required := f.lastOutput.RequiredSequence; required >= voteSequences[0] {
+		t.Errorf("a certificate of five peers requires output %d, expected one before %d", required, voteSequences[0])
+	}
+	f.receiveVotes(makeSubject(Finalize, second), 1, 2, 3, 4)
+	if required := f.lastOutput.RequiredSequence; required != voteSequences[1] || required == f.lastOutput.Sequence {
+		t.Errorf("a certificate with the own vote requires output %d of %d, expected %d", required, f.lastOutput.Sequence, voteSequences[1])
+	}
+}
+
+func TestBlocksWaitForAllRecordsUntilRejoinAndForReplacement(t *testing.T) {
+	f := newFixture(t)
+	expectAllRequired := func() {
+		t.Helper()
+		if output := f.lastOutput; output.RequiredSequence != output.Sequence {
+			t.Errorf("blocks require output %d, expected %d", output.RequiredSequence, output.Sequence)
+		}
+	}
+	f.receiveProposal(f.makeChain(1, 1, nil)[0])
+	expectAllRequired()
+	f.rejoinCore()
+	f.core.voteLog.mustReplace = true
+	f.takeOutput()
+	expectAllRequired()
+}

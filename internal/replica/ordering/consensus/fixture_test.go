@@ -47,6 +47,7 @@ type fixture struct {
 	lastStored protocol.FinalizedBlock
 	sent       []Message
 	finalized  []protocol.FinalizedBlock
+	lastOutput Output
 }
 
 func (f *fixture) IsQuorumFetching(uint64, time.Time) bool                     { return f.isQuorumFetching }
@@ -159,6 +160,7 @@ func (f *fixture) receiveMessage(from protocol.PartyID, message Message) {
 
 func (f *fixture) takeOutput() {
 	output := f.core.TakeOutput()
+	f.lastOutput = output
 	if output.ReplaceRecords {
 		f.records = nil
 	}

@@ -80,10 +80,14 @@ type Outgoing struct {
 type Output struct {
 	// Records must be appended to the vote log, or must atomically replace it if
 	// ReplaceRecords is true. They must be durable before the host sends the
-	// Messages, or stores or serves the Finalized blocks, of this or any later
-	// Output: a block's certificate can contain a vote from these Records.
+	// Messages of this or any later Output.
 	Records        [][]byte
 	ReplaceRecords bool
+	// Sequence increases with each Output that has Records, and is 0 before the first.
+	Sequence uint64
+	// RequiredSequence is the Output whose Records must be durable before the host stores or
+	// serves any further block: a block's certificate can contain a vote from those Records.
+	RequiredSequence uint64
 	// Messages may be lost, reordered or duplicated.
 	Messages []Outgoing
 	// Finalized continues the chain with contiguous heights. The host marks

@@ -26,6 +26,8 @@ type round struct {
 type tally struct {
 	votes                       [protocol.PartyCount + 1]*Vote
 	received, verified, invalid protocol.PartySet
+	// ownSequence is the Sequence of the Output that writes this party's vote.
+	ownSequence uint64
 }
 
 // listSigners returns the parties whose vote is for digest and not known to be invalid.
@@ -120,7 +122,7 @@ func (c *Core) countVote(vote *Vote) {
 	}
 	t.votes[vote.Signer], t.received = vote, t.received.With(vote.Signer)
 	if vote.Signer == c.self {
-		t.verified = t.verified.With(c.self)
+		t.verified, t.ownSequence = t.verified.With(c.self), c.voteLog.sequence+1
 	}
 	signers := t.listSigners(vote.Digest)
 	// The count grows by one vote at a time, so it is five when the certificate is new.
@@ -137,6 +139,8 @@ func (c *Core) countVote(vote *Vote) {
 		certificate.Signatures[i] = t.votes[signer].Signature
 	}
 	if vote.Kind == Finalize {
+		// Only this party's own vote can be in a certificate before it is durable.
+		c.voteLog.requiredSequence = max(c.voteLog.requiredSequence, t.ownSequence)
 		c.pushFinalization(certificate)
 	}
 	c.addCertificate(certificate)

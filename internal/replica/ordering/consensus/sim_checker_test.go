@@ -350,7 +350,7 @@ func (c *checker) listRecent(subjects []Subject) []Subject {
 
 // checkDelivery asserts that all hosts are given one chain of certified blocks. A block
 // whose finalization needs a vote that h has not yet written is not final, and h may not
-// store it. It joins the chain in observeRelease, unless h crashes first.
+// store it. It joins the chain in checkReleasedBlocks, unless h crashes first.
 func (c *checker) checkDelivery(h *simHost, finalized protocol.FinalizedBlock) {
 	block, digest := finalized.Block, finalized.Block.ComputeDigest()
 	var parent protocol.Digest
@@ -379,20 +379,20 @@ func (c *checker) checkDelivery(h *simHost, finalized protocol.FinalizedBlock) {
 	}
 }
 
-// observeRelease sees an Output whose records are durable.
-func (c *checker) observeRelease(h *simHost, output Output) {
-	for _, finalized := range output.Finalized {
-		c.checkFinalBlock(h, finalized.Block)
-	}
-}
-
-// checkReleasedBlocks sees an Output whose votes have been sent. A block without a certificate
-// of its own needs a descendant that five parties have voted to finalize.
+// checkReleasedBlocks sees an Output whose blocks the host may store. Five parties must have
+// sent a Finalize vote for each or for a descendant, and h its own if the certificate has it.
 func (c *checker) checkReleasedBlocks(h *simHost, output Output) {
 	for _, finalized := range output.Finalized {
 		if view := finalized.Block.View; view > max(c.finalizableView, h.sim.membership.Switch.View) {
 			panic(fmt.Sprintf("%s delivers view %s, but no view above %s can be finalized", h.id, FormatView(view), FormatView(c.finalizableView)))
 		}
+		if finalized.Certificate != nil {
+			certificate := mustParse(finalized.Certificate).(*Certificate)
+			if unsent := certificate.Signers &^ (c.signers[certificate.Subject] | h.sim.adversary.parties); unsent != 0 {
+				panic(fmt.Sprintf("%s may store height %d before the votes of %s in its certificate are durable", h.id, finalized.Block.Height, unsent))
+			}
+		}
+		c.checkFinalBlock(h, finalized.Block)
 	}
 }
 

@@ -54,8 +54,11 @@ type simHost struct {
 	backups []simDisk
 	// chain is what the host has been given, of which disk.blocks is a prefix.
 	chain []protocol.FinalizedBlock
-	// storableHeight is the part of chain whose preceding records are durable.
-	storableHeight int
+	// storableHeight is the part of chain whose required records are durable. unstorable
+	// has the outputs of the other blocks.
+	storableHeight  int
+	unstorable      []simOutput
+	durableSequence uint64
 	// completeHeight is the part of chain whose envelopes are all held.
 	completeHeight int
 
@@ -142,6 +145,7 @@ func (h *simHost) startCoreAfter(previous *Core) {
 	s := h.sim
 	s.logf("host %d (%s) starts with %d records and %d blocks", h.index, h.id, len(h.disk.records), len(h.disk.blocks))
 	h.chain, h.storableHeight, h.wakeAt = slices.Clip(h.disk.blocks), len(h.disk.blocks), never
+	h.unstorable, h.durableSequence = nil, 0
 	stored := Stored{Records: h.disk.records, VoteLogUncertain: h.disk.isCopy, Previous: previous}
 	if len(h.chain) > 0 {
 		stored.Finalized = h.chain[len(h.chain)-1]
@@ -251,8 +255,10 @@ func (h *simHost) takeConsensusOutput() {
 			IsNeeded: !h.isQuorumAhead(),
 		})
 	}
-	h.waiting = append(h.waiting, simOutput{output, len(h.chain), h.core.recovery.rejoined})
+	pending := simOutput{output, len(h.chain), h.core.recovery.rejoined}
+	h.waiting, h.unstorable = append(h.waiting, pending), append(h.unstorable, pending)
 	h.startWriting()
+	h.releaseBlocks()
 	if output.NeedsSync && !h.isSyncing {
 		h.isSyncing = true
 		h.scheduleAction(4*s.network.delay+s.drawDuration(50*time.Millisecond), h.syncFromPeer)
@@ -317,13 +323,19 @@ func (h *simHost) startWriting() {
 }
 
 func (h *simHost) releaseOutput(output simOutput) {
-	h.storableHeight = output.height
-	h.sim.checker.observeRelease(h, output.Output)
+	h.durableSequence = output.Sequence
 	if output.hasRejoined && len(output.Records) > 0 {
 		h.sim.checker.observeRejoin(h.id)
 	}
 	h.sendMessages(output.Messages)
-	h.sim.checker.checkReleasedBlocks(h, output.Output)
+}
+
+// releaseBlocks lets the host store the blocks whose required records are durable.
+func (h *simHost) releaseBlocks() {
+	for ; len(h.unstorable) > 0 && h.unstorable[0].RequiredSequence <= h.durableSequence; h.unstorable = h.unstorable[1:] {
+		h.storableHeight = h.unstorable[0].height
+		h.sim.checker.checkReleasedBlocks(h, h.unstorable[0].Output)
+	}
 }
 
 func (h *simHost) startStoring() {

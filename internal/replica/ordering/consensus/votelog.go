@@ -42,6 +42,10 @@ type voteLog struct {
 	// one, recordedView is the view of the last finalization in the records.
 	deferred     *Certificate
 	recordedView uint64
+	// sequence and requiredSequence are the Sequence and RequiredSequence of the last Output.
+	sequence, requiredSequence uint64
+	// hasRecordedRejoin is true if the party had rejoined by that Output. A replacement clears it.
+	hasRecordedRejoin bool
 }
 
 // CreateFirstStartRecord returns the first record of a party that has never
@@ -133,7 +137,7 @@ func (c *Core) compactVoteLog() {
 	if log := &c.voteLog; !log.mustReplace && log.size < 2*log.compactedSize+c.limits.compactionBytes {
 		return
 	}
-	c.voteLog, c.output.Records, c.output.ReplaceRecords = voteLog{}, nil, true
+	c.voteLog, c.output.Records, c.output.ReplaceRecords = voteLog{sequence: c.voteLog.sequence}, nil, true
 	c.persistRecovery()
 	if c.finalization != nil {
 		c.persistMessage(c.finalization)
@@ -161,6 +165,20 @@ func (c *Core) compactVoteLog() {
 		}
 	}
 	c.voteLog.compactedSize = c.voteLog.size
+}
+
+// advanceSequences returns the Sequence and RequiredSequence of c.output. Only a party
+// that has rejoined stores blocks ahead of its records, and not ahead of a replacement.
+func (c *Core) advanceSequences() (sequence, requiredSequence uint64) {
+	log := &c.voteLog
+	if len(c.output.Records) > 0 {
+		log.sequence++
+	}
+	if !log.hasRecordedRejoin {
+		log.requiredSequence = log.sequence
+	}
+	log.hasRecordedRejoin = c.recovery.rejoined
+	return log.sequence, log.requiredSequence
 }
 
 // replayVoteLog restores the state from the records. The host's checksums
