@@ -11,12 +11,14 @@ import (
 	"golang.org/x/term"
 
 	"github.com/purlane/custody/internal/verify/audit"
+	"github.com/purlane/custody/receipt"
 )
 
 type auditCommand struct {
-	Policy string `required:"" placeholder:"FILE" help:"The cluster's trust policy, policy.txt."`
-	State  string `placeholder:"DIR" help:"Keep the progress in DIR and resume from it. It needs 16 bytes per request."`
-	JSON   bool   `help:"Print the summary as JSON."`
+	Policy         string `required:"" placeholder:"FILE" help:"The cluster's trust policy, policy.txt."`
+	State          string `placeholder:"DIR" help:"Keep the progress in DIR and resume from it. It needs 16 bytes per request."`
+	FromCheckpoint string `placeholder:"FILE" help:"Trust the entries of this saved checkpoint, and audit only the later ones."`
+	JSON           bool   `help:"Print the summary as JSON."`
 }
 
 func (c *auditCommand) Run(ctx context.Context) error {
@@ -24,7 +26,13 @@ func (c *auditCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	summary, err := audit.Run(ctx, policy, audit.Options{StateDirectory: c.State, Progress: getProgressTerminal()})
+	options := audit.Options{StateDirectory: c.State, Progress: getProgressTerminal()}
+	if c.FromCheckpoint != "" {
+		if options.TrustedCheckpoint, err = readLimitedFile(ctx, c.FromCheckpoint, receipt.MaxNoteSize); err != nil {
+			return err
+		}
+	}
+	summary, err := audit.Run(ctx, policy, options)
 	if summary != nil && c.JSON {
 		err = errors.Join(err, json.NewEncoder(os.Stdout).Encode(summary))
 	} else if summary != nil {

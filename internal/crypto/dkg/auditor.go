@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/purlane/custody/internal/crypto/curve"
@@ -17,7 +18,10 @@ import (
 type Auditor struct {
 	membership     *protocol.Membership
 	lastCeremonyID uint64
-	open           map[uint64]*auditedCeremony
+	// lastSkippedID is the highest ID of a ceremony that began before the observed entries. After
+	// NewAuditorAfter it is math.MaxUint64, until the next ceremony starts.
+	lastSkippedID uint64
+	open          map[uint64]*auditedCeremony
 	// generatedKeys holds, by key ID, the keys that VerifyActivation has not seen yet.
 	generatedKeys map[string][32]byte
 	logKey        *[32]byte
@@ -40,6 +44,17 @@ func NewAuditor(membership *protocol.Membership) *Auditor {
 		membership: membership, recipients: membership, open: make(map[uint64]*auditedCeremony),
 		generatedKeys: make(map[string][32]byte), holderDigests: make(map[[32]byte]protocol.Digest),
 	}
+}
+
+// NewAuditorAfter returns an Auditor that expects the log from a later entry, at which membership
+// holds publicKeys. It ignores the ceremonies that began earlier, and so accepts no key from them.
+func NewAuditorAfter(membership *protocol.Membership, publicKeys [][32]byte) *Auditor {
+	a, holderDigest := NewAuditor(membership), membership.ComputeKeysDigest()
+	a.lastSkippedID = math.MaxUint64
+	for _, publicKey := range publicKeys {
+		a.holderDigests[publicKey] = holderDigest
+	}
+	return a
 }
 
 // SwitchEpoch checks that next holds every key, and makes it the current membership.
@@ -92,6 +107,9 @@ func (a *Auditor) GetLogKey() (publicKey [32]byte, found bool) {
 
 func (a *Auditor) checkEntry(entry *Entry) error {
 	if entry.Type == TypeStart {
+		if a.lastSkippedID == math.MaxUint64 && entry.CeremonyID > 0 {
+			a.lastSkippedID, a.lastCeremonyID = entry.CeremonyID-1, entry.CeremonyID-1
+		}
 		if entry.CeremonyID != a.lastCeremonyID+1 || len(a.open) == MaxOpenCeremonies {
 			return fmt.Errorf("last ceremony ID is %d, and %d ceremonies are open", a.lastCeremonyID, len(a.open))
 		}
@@ -104,6 +122,9 @@ func (a *Auditor) checkEntry(entry *Entry) error {
 	}
 	c := a.open[entry.CeremonyID]
 	if c == nil {
+		if entry.CeremonyID > 0 && entry.CeremonyID <= a.lastSkippedID {
+			return nil
+		}
 		if entry.Type == TypeAcknowledgement && entry.CeremonyID <= a.lastCeremonyID {
 			return nil // A late holder does not change the key.
 		}

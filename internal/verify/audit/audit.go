@@ -1,5 +1,5 @@
-// Package audit downloads a whole custody log and checks every rule that its
-// public entries can show, in memory that does not grow with the log.
+// Package audit downloads a custody log, whole or from a trusted checkpoint on, and checks
+// every rule that its public entries can show, in memory that does not grow with the log.
 package audit
 
 import (
@@ -32,6 +32,8 @@ type Options struct {
 	// StateDirectory makes the audit resumable, and holds 16 bytes per request.
 	// If it is empty, a temporary directory is used and removed.
 	StateDirectory string
+	// TrustedCheckpoint, if set, is a signed checkpoint whose entries need no audit.
+	TrustedCheckpoint []byte
 	// Progress, if set, is a terminal on which to draw a progress bar.
 	Progress io.Writer
 }
@@ -41,7 +43,9 @@ type Summary struct {
 	Origin string `json:"origin"`
 	Size   uint64 `json:"size"`
 	Root   []byte `json:"root"`
-	// ResumedSize is the number of entries that earlier runs had checked.
+	// FirstIndex is the first entry that any run has checked. RequestCount and CancellationCount start there.
+	FirstIndex uint64 `json:"first_index"`
+	// ResumedSize is the size up to which earlier runs had checked the log, or 0.
 	ResumedSize       uint64           `json:"resumed_size"`
 	RequestCount      uint64           `json:"request_count"`
 	CancellationCount uint64           `json:"cancellation_count"`
@@ -55,8 +59,12 @@ type Summary struct {
 
 // String returns the summary as one sentence, without the warnings.
 func (s *Summary) String() string {
-	text := fmt.Sprintf("%s is sound at size %d: %d requests, %d keys, %d approved proposals, %d cancellations",
-		s.Origin, s.Size, s.RequestCount, s.KeyCount, s.ProposalCount, s.CancellationCount)
+	extent := fmt.Sprint("at size ", s.Size)
+	if s.FirstIndex > 0 {
+		extent = fmt.Sprintf("from entry %d to size %d", s.FirstIndex, s.Size)
+	}
+	text := fmt.Sprintf("%s is sound %s: %d requests, %d keys, %d approved proposals, %d cancellations",
+		s.Origin, extent, s.RequestCount, s.KeyCount, s.ProposalCount, s.CancellationCount)
 	if s.Epoch > 0 {
 		text += fmt.Sprintf(", %d changes of membership", s.Epoch)
 	}
@@ -93,7 +101,11 @@ func RunWithClient(ctx context.Context, client *logclient.Client, options Option
 	if client, err = scan.restoreEpoch(ctx, client); err != nil {
 		return nil, err
 	}
-	target, err := selectTargetAmong(ctx, client, fetchAllCheckpoints(ctx, client), scan.checkpoint)
+	trusted, err := scan.openTrustedCheckpoint(client.GetPolicy(), options.TrustedCheckpoint)
+	if err != nil {
+		return nil, err
+	}
+	target, err := selectTargetAmong(ctx, client, fetchAllCheckpoints(ctx, client), scan.checkpoint, trusted)
 	if err != nil {
 		return nil, err
 	}
@@ -102,6 +114,11 @@ func RunWithClient(ctx context.Context, client *logclient.Client, options Option
 		return nil, err
 	}
 	scan.client, scan.checkpoint = client, target.Checkpoint
+	if trusted != nil && scan.nextIndex == 0 {
+		if err := scan.skipPrefix(ctx, trusted.Checkpoint, tree); err != nil {
+			return nil, fmt.Errorf("read the proposals and keys below size %d: %w", trusted.Size, err)
+		}
+	}
 	if summary, err = scan.scanLog(ctx, target.Checkpoint.Checkpoint, tree.FetchBundle); err != nil {
 		return nil, err
 	}
@@ -166,7 +183,7 @@ func fetchAllCheckpoints(ctx context.Context, client *logclient.Client) []logcli
 	return answers
 }
 
-func selectTargetAmong(ctx context.Context, client *logclient.Client, answers []logclient.Answer[*receipt.SignedCheckpoint], saved *receipt.SignedCheckpoint) (*Target, error) {
+func selectTargetAmong(ctx context.Context, client *logclient.Client, answers []logclient.Answer[*receipt.SignedCheckpoint], saved ...*receipt.SignedCheckpoint) (*Target, error) {
 	target := &Target{fetchedAt: time.Now()}
 	var checkpoints []*receipt.SignedCheckpoint
 	var failures []error
@@ -184,8 +201,10 @@ func selectTargetAmong(ctx context.Context, client *logclient.Client, answers []
 	if len(checkpoints) == 0 {
 		return nil, fmt.Errorf("no party served a valid checkpoint:\n%w", errors.Join(failures...))
 	}
-	if saved != nil {
-		checkpoints = append(checkpoints, saved)
+	for _, checkpoint := range saved {
+		if checkpoint != nil {
+			checkpoints = append(checkpoints, checkpoint)
+		}
 	}
 	target.Checkpoint = slices.MaxFunc(checkpoints, func(a, b *receipt.SignedCheckpoint) int { return cmp.Compare(a.Size, b.Size) })
 	for _, other := range checkpoints {

@@ -18,6 +18,8 @@ type checker struct {
 	governance governance.Checker
 	ceremonies *dkg.Auditor // nil before entry 0
 
+	// firstIndex is the size of the trusted prefix, or 0.
+	firstIndex  uint64
 	timestampMS uint64 // of the last entry
 	keys        map[string]*keyChain
 	// chains holds the values of keys in activation order.
@@ -125,9 +127,13 @@ func (c *checker) checkActivation(index uint64, entry []byte) error {
 	if err := c.ceremonies.VerifyActivation(keyID, activation.PublicKey); err != nil {
 		return err
 	}
-	c.keys[keyID] = &keyChain{activation.PublicKey, index}
-	c.chains = append(c.chains, c.keys[keyID])
+	c.addKey(keyID, activation.PublicKey, index)
 	return nil
+}
+
+func (c *checker) addKey(keyID string, publicKey [32]byte, activationIndex uint64) {
+	c.keys[keyID] = &keyChain{publicKey, activationIndex}
+	c.chains = append(c.chains, c.keys[keyID])
 }
 
 func (c *checker) checkRequest(index uint64, entry []byte) error {
@@ -144,6 +150,8 @@ func (c *checker) checkRequest(index uint64, entry []byte) error {
 		return fmt.Errorf("key %q is not active", request.KeyID)
 	case request.PublicKey != chain.publicKey:
 		return fmt.Errorf("public_key is %x, but key %q was activated with %x", request.PublicKey, request.KeyID, chain.publicKey)
+	case chain.headIndex <= request.PreviousIndex && request.PreviousIndex < c.firstIndex:
+		// The key's last entry in the trusted prefix is unknown.
 	case request.PreviousIndex != chain.headIndex:
 		return fmt.Errorf("previous_index is %d, but the previous entry of key %q is %d", request.PreviousIndex, request.KeyID, chain.headIndex)
 	}
@@ -159,6 +167,9 @@ func (c *checker) checkLogKey() error {
 		return errors.New("the log has no genesis entry")
 	}
 	logKey, found := c.ceremonies.GetLogKey()
+	if !found && c.firstIndex > 0 {
+		return nil
+	}
 	if !found {
 		return errors.New("the log has no completed ceremony of the log key")
 	}

@@ -44,6 +44,8 @@ type scanner struct {
 	// controlEntries holds all entries that own no request ID. Replaying them
 	// restores the checker, except for the heads of the key chains.
 	controlEntries *spillFile
+	// prefixEntryCount is the number of leading control entries that are of the trusted prefix.
+	prefixEntryCount int
 }
 
 // bundle is one concurrent read. The other fields are set before done closes.
@@ -61,7 +63,10 @@ func (s *scanner) scanLog(ctx context.Context, head receipt.Checkpoint, readBund
 	if head.Size > maxLogSize {
 		return nil, fmt.Errorf("the log has %d entries, the limit of an audit is %d", head.Size, uint64(maxLogSize))
 	}
-	resumedSize := s.nextIndex
+	var resumedSize uint64
+	if s.nextIndex > s.checker.firstIndex {
+		resumedSize = s.nextIndex
+	}
 	if err := s.scanEntries(ctx, head.Size, readBundle); err != nil {
 		return nil, err
 	}
@@ -77,7 +82,7 @@ func (s *scanner) scanLog(ctx context.Context, head receipt.Checkpoint, readBund
 		return nil, err
 	}
 	return &Summary{
-		Origin: head.Origin, Size: head.Size, Root: head.Root[:], ResumedSize: resumedSize, Warnings: []string{},
+		Origin: head.Origin, Size: head.Size, Root: head.Root[:], FirstIndex: s.checker.firstIndex, ResumedSize: resumedSize, Warnings: []string{},
 		RequestCount: s.checker.requestCount, CancellationCount: s.checker.cancellationCount,
 		KeyCount: len(s.checker.keys), Epoch: s.checker.governance.GetLedger().GetMembership().Epoch, ProposalCount: s.checker.proposalCount,
 		Voids: s.checker.governance.GetLedger().ListVoids(),

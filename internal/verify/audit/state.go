@@ -34,6 +34,9 @@ type savedState struct {
 	ControlEntries    extent                   `json:"control_entries"`
 	FingerprintKey    [32]byte                 `json:"fingerprint_key"`
 	Buckets           [bucketCount]savedBucket `json:"buckets"`
+	// These describe the trusted prefix, and are absent after an audit of the whole log.
+	FirstIndex       uint64 `json:"first_index,omitempty"`
+	PrefixEntryCount int    `json:"prefix_entry_count,omitempty"`
 }
 
 type savedBucket struct {
@@ -64,13 +67,13 @@ func (s *scanner) loadState() error {
 		}
 	}
 
-	s.nextIndex = state.NextIndex
+	s.nextIndex, s.prefixEntryCount = state.NextIndex, state.PrefixEntryCount
 	s.controlEntries = &spillFile{path: s.directory.GetPath(controlEntriesFileName), written: state.ControlEntries}
 	s.requestIDs = &idSet{key: state.FingerprintKey, tableRecords: maxTableRecords}
 	for i, saved := range state.Buckets {
 		s.requestIDs.buckets[i] = bucket{spillFile{path: s.directory.GetPath(fmt.Sprintf("ids-%02x", i)), written: saved.extent}, saved.UniqueCount}
 	}
-	if err := s.controlEntries.readWritten(s.replayControlEntries); err != nil {
+	if err := s.controlEntries.readWritten(func(input *bufio.Reader) error { return s.replayControlEntries(input, state.FirstIndex) }); err != nil {
 		return err
 	}
 	if len(state.HeadIndexes) != len(s.checker.chains) {
@@ -97,8 +100,8 @@ func (s *scanner) createState() (body []byte, err error) {
 	return body, durable.WriteDocument(s.directory.GetPath(stateFileName), stateFormat, body)
 }
 
-func (s *scanner) replayControlEntries(input *bufio.Reader) error {
-	for {
+func (s *scanner) replayControlEntries(input *bufio.Reader, firstIndex uint64) error {
+	for entryCount := 1; ; entryCount++ {
 		var length uint16
 		if err := binary.Read(input, binary.BigEndian, &length); errors.Is(err, io.EOF) {
 			return nil
@@ -110,8 +113,15 @@ func (s *scanner) replayControlEntries(input *bufio.Reader) error {
 			return err
 		}
 		// The index only initializes a key's head, which the caller overwrites.
-		if err := s.checker.applyEntry(0, entry); err != nil {
+		applyEntry := s.checker.applyEntry
+		if entryCount <= s.prefixEntryCount {
+			applyEntry = s.checker.applyPrefixEntry
+		}
+		if err := applyEntry(0, entry); err != nil {
 			return err
+		}
+		if entryCount == s.prefixEntryCount {
+			s.checker.endPrefix(firstIndex)
 		}
 	}
 }
@@ -127,6 +137,7 @@ func (s *scanner) saveState() error {
 		Checkpoint: string(s.checkpoint.Note), NextIndex: s.nextIndex, TimestampMS: s.checker.timestampMS,
 		RequestCount: s.checker.requestCount, CancellationCount: s.checker.cancellationCount,
 		ControlEntries: s.controlEntries.written, FingerprintKey: s.requestIDs.key,
+		FirstIndex: s.checker.firstIndex, PrefixEntryCount: s.prefixEntryCount,
 	}
 	for _, chain := range s.checker.chains {
 		state.HeadIndexes = append(state.HeadIndexes, chain.headIndex)

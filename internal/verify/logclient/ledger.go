@@ -19,33 +19,50 @@ const proposalBatchSize = 64
 // proposal. That none is missing is what at least three parties have signed, of
 // which one is honest. All keys of the ledger are pending, and it knows no spending.
 func (c *Client) FetchLedger(ctx context.Context, checkpoint receipt.Checkpoint) (*governance.Ledger, error) {
-	indexes, err := c.fetchAgreedProposalList(ctx, checkpoint.Size, requireSignature)
+	var checker governance.Checker
+	err := c.VisitGovernanceEntries(ctx, checkpoint, func(index uint64, entry []byte) error {
+		if err := checker.CheckEntry(entry); err != nil {
+			return markInvalid(fmt.Errorf("entry %d: %w", index, err))
+		}
+		return nil
+	})
 	if err != nil {
 		return nil, err
-	}
-	var checker governance.Checker
-	for batch := range slices.Chunk(append([]uint64{0}, indexes...), proposalBatchSize) {
-		entries := make([][][]byte, len(batch))
-		var fetches errgroup.Group
-		for i, index := range batch {
-			fetches.Go(func() (err error) {
-				entries[i], err = c.fetchWithFragments(ctx, checkpoint, index)
-				return err
-			})
-		}
-		if err := fetches.Wait(); err != nil {
-			return nil, err
-		}
-		for _, entry := range slices.Concat(entries...) {
-			if err := checker.CheckEntry(entry); err != nil {
-				return nil, markInvalid(fmt.Errorf("proposals at indexes %v: %w", batch, err))
-			}
-		}
 	}
 	if err := checker.CheckComplete(); err != nil {
 		return nil, markInvalid(fmt.Errorf("the list of proposals ends with %w", err))
 	}
 	return checker.GetLedger(), nil
+}
+
+// VisitGovernanceEntries calls visit, in log order, with the entries under checkpoint that
+// FetchLedger applies. It verifies their inclusion, and not their approvals.
+func (c *Client) VisitGovernanceEntries(ctx context.Context, checkpoint receipt.Checkpoint, visit func(index uint64, entry []byte) error) error {
+	indexes, err := c.fetchAgreedProposalList(ctx, checkpoint.Size, requireSignature)
+	if err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(append([]uint64{0}, indexes...), proposalBatchSize) {
+		runs := make([][][]byte, len(batch))
+		var fetches errgroup.Group
+		for i, index := range batch {
+			fetches.Go(func() (err error) {
+				runs[i], err = c.fetchWithFragments(ctx, checkpoint, index)
+				return err
+			})
+		}
+		if err := fetches.Wait(); err != nil {
+			return err
+		}
+		for i, run := range runs {
+			for offset, entry := range run {
+				if err := visit(batch[i]+1-uint64(len(run)-offset), entry); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // fetchWithFragments returns the entry at index, after the proposal fragments that precede it.
