@@ -94,7 +94,7 @@ func runGroup(groupTest *testing.T, group []scenario, profile profile) {
 	for _, scenario := range group {
 		isPassed := groupTest.Run(scenario.name, func(t *testing.T) {
 			if r == nil { // A cluster starts only for a scenario that -run selects.
-				r = startRun(groupTest, scenario.faultyParties, profile)
+				r = startRun(groupTest, scenario, profile)
 			}
 			r.runScenario(t, scenario, newResult())
 		})
@@ -139,7 +139,7 @@ func printRow(b *testing.B, name string, result *result) {
 // BenchmarkFaults prints one line of JSON for each scenario, also for one that
 // fails. Run it with -benchtime 1x.
 func BenchmarkFaults(b *testing.B) {
-	scenarios := append(listScenarios(), eveningScenario)
+	scenarios := slices.Concat(listScenarios(), slowHostScenarios, []scenario{eveningScenario})
 	if *usesPackets {
 		scenarios = append(scenarios, listPacketScenarios(schedule.Names...)...)
 	}
@@ -147,7 +147,7 @@ func BenchmarkFaults(b *testing.B) {
 		b.Run(scenario.name, func(b *testing.B) {
 			result := newResult()
 			b.Cleanup(func() { printRow(b, scenario.name, result) })
-			r := startRun(b, scenario.faultyParties, profile{
+			r := startRun(b, scenario, profile{
 				rate: *benchmarkRate, keyCount: 2000, roundTrip: *benchmarkRoundTrip,
 				margin: *benchmarkDuration / 4, faultDuration: *benchmarkDuration, assertsLatency: true,
 				bandwidth: *benchmarkBandwidth, limitedMessageSize: 300,

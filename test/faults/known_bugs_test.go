@@ -19,7 +19,7 @@ func measureScenario(t *testing.T, measured scenario, rate float64) *result {
 	cluster.RunInParallelUnderLoad(t)
 	measuredProfile, result := testProfile, newResult()
 	measuredProfile.rate, measuredProfile.roundTrip, measuredProfile.sendsPayouts = rate, 30*time.Millisecond, !measured.limitsBandwidth
-	r := startRun(t, measured.faultyParties, measuredProfile)
+	r := startRun(t, measured, measuredProfile)
 	r.runScenario(t, measured, result)
 	r.finishRun(t)
 	t.Logf("the worst return is %+v", schedule.FindWorstReturn(result.returns))

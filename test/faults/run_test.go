@@ -17,6 +17,7 @@ import (
 	"github.com/purlane/custody/test/byzantine"
 	"github.com/purlane/custody/test/cluster"
 	"github.com/purlane/custody/test/history"
+	"github.com/purlane/custody/test/hostfaults"
 	"github.com/purlane/custody/test/packetnet"
 	"github.com/purlane/custody/test/schedule"
 )
@@ -36,6 +37,8 @@ type profile struct {
 	scheduleLength            time.Duration
 	// assertsLatency enables the checks that need an idle machine.
 	assertsLatency bool
+	// executable, unless it is empty, replaces the custody binary.
+	executable string
 }
 
 // scenario is one fault.
@@ -48,6 +51,8 @@ type scenario struct {
 	hasFaultySubmitter, limitsBandwidth bool
 	// usesGateway sends the load through the gateway instead of an SDK of its own.
 	usesGateway bool
+	// hasHostFaults fills run.hosts.
+	hasHostFaults bool
 	// losesQuorum is true if fewer than five honest parties are reachable for a time.
 	losesQuorum bool
 	// inject causes the fault, waits, and repairs it.
@@ -59,6 +64,7 @@ type run struct {
 	*cluster.Cluster
 	recording
 	linkController
+	hosts [protocol.PartyCount + 1]*hostfaults.Host
 	// packets is nil unless profile.usesPackets.
 	packets *packetnet.Network
 	// returnRecorder is set while a schedule runs.
@@ -103,7 +109,7 @@ type result struct {
 	// figures holds what only some scenarios measure.
 	figures map[string]int64
 	returns []schedule.Return
-	// mayStall exempts a schedule from the promised latency, but not from the return bound.
+	// mayStall exempts a scenario from the promised latency, but not from the return bound.
 	mayStall bool
 }
 
@@ -114,10 +120,10 @@ func newResult() *result {
 	}
 }
 
-// startRun starts a cluster for scenarios with the given faultyParties. It ends with t.
-func startRun(t testing.TB, faultyParties protocol.PartySet, profile profile) *run {
+// startRun starts a cluster for scenarios with the faultyParties and hasHostFaults of first. It ends with t.
+func startRun(t testing.TB, first scenario, profile profile) *run {
 	r := &run{
-		t: t, scenario: scenario{faultyParties: faultyParties}, profile: profile, proxies: make(map[protocol.PartyID]*proxyProcess),
+		t: t, scenario: scenario{faultyParties: first.faultyParties, hasHostFaults: first.hasHostFaults}, profile: profile, proxies: make(map[protocol.PartyID]*proxyProcess),
 	}
 	r.startCluster()
 	r.startRecording()
@@ -209,7 +215,7 @@ func (r *run) startCluster() {
 		}
 	})
 	options := devnet.Options{
-		KeyCount: r.profile.keyCount, RoundTrip: r.profile.roundTrip, LinkProxies: true,
+		KeyCount: r.profile.keyCount, RoundTrip: r.profile.roundTrip, LinkProxies: true, Executable: r.profile.executable,
 		EditParty: func(plan *devnet.PartyPlan) error {
 			// The last party is never a faulty party, so the faulty parties' files exist by its turn.
 			for _, proxy := range r.proxies {
@@ -220,6 +226,9 @@ func (r *run) startCluster() {
 			if r.scenario.faultyParties.Contains(plan.ID) {
 				r.insertProxy(plan, nextPort)
 				nextPort += 10
+			}
+			if r.scenario.hasHostFaults {
+				r.insertHost(plan)
 			}
 			if !*usesTap {
 				return nil
