@@ -30,8 +30,9 @@ Following a replica's log and starting the checker's observers moved out of `tes
   the release's `store check` derives the published log from the new party's store. Certificates are left out, because parties store different sets of five votes.
 - **Going back follows a kill**, so the release reads a vote log and a spool that were in use. A replica repairs much by itself, so a restart that merely succeeds proves little:
   the test fails on any log line about damage, a stale disk or a snapshot.
-- **Kills around the activation** use one cluster. All processes and `governance submit` are killed ever later after its start, by 10 to 60 ms more each time, until the rules
-  are active. That took 11 rounds, the last at 303 ms. A fresh cluster for each delay would have added a set-up to each round.
+- **Kills around the activation need a cluster each.** The first version used one cluster, and killed all processes ever later after the start of `governance submit` until the
+  rules were active. That took 11 rounds, but only the last tested anything: once the envelope is in a spool, the restart activates it. Now each of six clusters is killed 3 to 8 round
+  trips of 60 ms after the submission begins. After 2 no party has the envelope, after 3 to 7 the restart activates the rules, and after 8 the operator already has the confirmation.
 - **The fair share needs an overload that does not depend on the machine**, so the parties' links are limited. The first attempt, 3 Mbit/s with 3,000 requests/s, measured a
   collapse: 29,000 unknown outcomes and 8,700 receipts. At 10 Mbit/s the cluster signs about 4,000/s, and each gateway offers that much. The release's gateway
   got 0.52 of the receipts before the activation and 0.50 after it. The test requires a third.

@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -11,8 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/purlane/custody/internal/dev/devnet"
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/operator/submit"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/cluster"
 	"github.com/purlane/custody/test/suite"
 )
@@ -136,6 +139,7 @@ func TestExcludedPartiesRejoin(t *testing.T) {
 
 	r.electLeader(excluded)
 	r.submitActivation(activation, protocol.AllParties&^excluded)
+	r.submitActivation(activation, protocol.AllParties&^excluded) // An operator repeats an interrupted command.
 	r.requireService(excluded)
 	r.requireOutput(current, fmt.Sprintf(`(?m)^%s +outdated`, restarted), "status", "--genesis", "genesis.json")
 	readers.checkOutdatedCommands()
@@ -161,48 +165,61 @@ func TestExcludedPartiesRejoin(t *testing.T) {
 	r.finishRun()
 }
 
-// TestActivationSurvivesKills kills all parties again and again while an activation is submitted,
-// each time later after the start of the command, until the rules are active. Two parties have the release.
+// TestActivationSurvivesKills kills all parties at several times between the submission of an
+// activation and its checkpoint, and again once it has ended. Two parties have the release.
 func TestActivationSurvivesKills(t *testing.T) {
 	suite.RequireFull(t)
-	cluster.RunInParallelUnderLoad(t)
-	r := startRun(t, testProfile)
-	excluded := protocol.NewPartySet(r.shuffleParties(protocol.AllParties)[:2]...)
+	t.Parallel()
+	for _, roundTripCount := range []time.Duration{3, 4, 5, 6, 7, 8} {
+		t.Run(fmt.Sprintf("after-%d-round-trips", roundTripCount), func(t *testing.T) {
+			cluster.RunInParallelUnderLoad(t)
+			profile := testProfile
+			profile.roundTrip = 60 * time.Millisecond // It then outweighs the scheduling delays.
+			startRun(t, profile).killDuringActivation(roundTripCount * profile.roundTrip)
+		})
+	}
+}
+
+func (r *run) killDuringActivation(delay time.Duration) {
+	excluded := protocol.NewPartySet(r.shuffleParties(protocol.AllParties.Without(r.fetchReport(1).Leader))[:2]...)
 	upgraded := protocol.AllParties &^ excluded
 	r.upgradeAtOnce(upgraded)
-	stopLoads := r.startLoads(r.Client, r.NewClient(t, nil), testRate, 1)
-	activation := r.approveActivation(excluded)
-
-	for delay, isActive := time.Duration(0), false; !isActive; {
-		delay += r.profile.roundTrip/2 + time.Duration(r.random.Int64N(int64(r.profile.roundTrip+delay/8)))
-		submit := &devnet.Process{Name: "submit", LogFile: r.getPath("logs/submit.log"), Command: r.newSubmitCommand(current, activation).Arguments}
-		cluster.RequireNoError(t, submit.Start())
-		time.Sleep(delay)
-		r.killAll(submit)
-		r.StartParties(t, protocol.AllParties)
-		r.requireService(0)
-		r.waitUntilComplete(upgraded)
-		isActive = r.fetchReport(upgraded.ListMembers()[0]).RulesVersion == protocol.MaxBlockVersion
-		r.logStep("after a kill at %s, the rules are active: %t", delay, isActive)
+	stopLoads := r.startLoads(r.Client, r.NewClient(r.t, nil), testRate, 1)
+	r.requireService(0)
+	proposal := assert.RequireValue(governance.NewProposal(r.Genesis, time.Now().Add(time.Hour), governance.ActivateRules(protocol.MaxBlockVersion, excluded)))
+	approvals := assert.RequireValue(r.ApproveProposal(proposal, upgraded))
+	submitActivation := func(timeout time.Duration) error {
+		ctx, cancel := context.WithTimeout(r.t.Context(), timeout)
+		defer cancel()
+		return submit.Submit(ctx, r.Genesis, proposal, approvals)
 	}
-	// The operator saw no result, and submits the proposal again.
-	r.submitActivation(activation, upgraded)
-	r.killAll()
-	r.StartParties(t, protocol.AllParties)
+
+	killTime := time.Now().Add(delay)
+	firstErr := submitActivation(delay)
+	time.Sleep(time.Until(killTime))
+	r.restartAllParties()
+	r.requireService(0)
+	rulesVersion := r.fetchReport(upgraded.ListMembers()[0]).RulesVersion
+	r.logStep("the submission was confirmed: %t; the rules after the restart have version %d", firstErr == nil, rulesVersion)
+	if firstErr == nil {
+		r.waitForRules(upgraded)
+	}
+	cluster.RequireNoError(r.t, submitActivation(cluster.Timeout))
+	r.restartAllParties()
 	r.requireService(excluded)
+	r.waitForRules(upgraded)
 	r.rejoinExcludedParties(excluded)
 	stopLoads()
 	r.requireOutput(current, "is sound", "audit", "--policy", "policy.txt")
 	r.finishRun()
 }
 
-// killAll kills the processes of all parties and the others at the same time.
-func (r *run) killAll(others ...*devnet.Process) {
+// restartAllParties kills the processes of all parties at the same time, and starts them again.
+func (r *run) restartAllParties() {
 	var kills sync.WaitGroup
-	for _, process := range append(r.ListProcesses(), others...) {
-		if process != r.Gateway {
-			kills.Go(process.Kill)
-		}
+	for _, id := range protocol.AllParties.ListMembers() {
+		kills.Go(r.GetParty(id).Kill)
 	}
 	kills.Wait()
+	r.StartParties(r.t, protocol.AllParties)
 }
