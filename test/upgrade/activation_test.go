@@ -22,6 +22,7 @@ import (
 
 var (
 	unreadyPartyPattern = regexp.MustCompile(`(?m)^  (party-\d): `)
+	lateDowngradeLine   = regexp.MustCompile(`block has version 5|snapshot is malformed`)
 	divergenceLine      = regexp.MustCompile(`(?m)^.*(diverge|forged).*$`)
 )
 
@@ -81,15 +82,14 @@ func (r *run) exemptLogs(parties protocol.PartySet) {
 	maps.Copy(r.logs, r.FollowLogs(r.t, parties))
 }
 
-// rejoinExcludedParties upgrades the excluded parties, and requires that they then count.
+// rejoinExcludedParties upgrades the excluded parties except for one signer, and requires that they then count.
 func (r *run) rejoinExcludedParties(excluded protocol.PartySet) {
 	r.KillParties(excluded)
 	r.exemptLogs(excluded)
 	for _, id := range excluded.ListMembers() {
-		for _, process := range r.GetParty(id).ListProcesses() {
-			process.Command[0] = current.getBinary(r.t)
-		}
+		r.GetParty(id).Replica.Command[0] = current.getBinary(r.t)
 	}
+	r.GetParty(excluded.ListMembers()[0]).Signers[0].Command[0] = current.getBinary(r.t)
 	r.logStep("upgrading %s", excluded)
 	r.StartParties(r.t, excluded)
 	r.waitUntilComplete(excluded)
@@ -98,6 +98,17 @@ func (r *run) rejoinExcludedParties(excluded protocol.PartySet) {
 	r.KillParties(absent)
 	r.requireService(absent)
 	r.restartIntactParties(absent)
+}
+
+// checkLateDowngrade requires that the release refuses the directory of party id after
+// the activation, and that this version then finds it intact.
+func (r *run) checkLateDowngrade(id protocol.PartyID) {
+	replica, parties := r.GetParty(id).Replica, protocol.NewPartySet(id)
+	replica.Kill()
+	if result := r.newCommand(release, replica.Command[1:]...).Run(r.t); result.ExitCode == 0 || !lateDowngradeLine.MatchString(result.Stderr) {
+		r.t.Errorf("the release's replica gives %+v, expected a failure that matches %q", result, lateDowngradeLine)
+	}
+	r.restartIntactParties(parties)
 }
 
 // electLeader pauses each leader in turn until one of candidates leads.

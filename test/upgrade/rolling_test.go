@@ -83,6 +83,7 @@ func TestRollingUpgrade(t *testing.T) {
 	readers.checkCommands(current)
 	r.checkKeyCreation("activated-key")
 	r.checkNewRefusals()
+	r.checkLateDowngrade(1)
 	r.requireNoMiss(stopLoads())
 	r.finishRun()
 }
