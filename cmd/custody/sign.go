@@ -25,10 +25,18 @@ type payoutFileFlags struct {
 
 func (f *payoutFileFlags) buildOptions() (options payoutfile.ReadOptions, err error) {
 	options = payoutfile.ReadOptions{DecimalSeparator: payoutfile.DecimalSeparator(f.DecimalSeparator), IgnoredColumns: f.IgnoreColumn, AcceptedValues: f.AcceptValue}
-	if f.Profile != "" {
-		options.Profile, err = payoutfile.LoadProfile(f.Profile)
+	if f.Profile == "" {
+		return options, nil
 	}
-	return options, err
+	file, err := os.Open(f.Profile)
+	if err != nil {
+		return options, err
+	}
+	defer file.Close()
+	if options.Profile, err = payoutfile.ReadProfile(file); err != nil {
+		return options, fmt.Errorf("profile %s is invalid: %w", f.Profile, err)
+	}
+	return options, nil
 }
 
 type signCommand struct {

@@ -42,9 +42,8 @@ func (v *validator) findOtherReadings(r *checkedRow) {
 			continue
 		}
 		joined := left.text + string(v.separator) + right.text
-		fields := v.profile.listFields(c.index)
 		record := slices.Delete(slices.Clone(r.record), i+1, i+2)
-		isSplitAmount := slices.Contains(fields, fieldAmount) && splitNumberSyntax.MatchString(joined) && !threePartNumberSyntax.MatchString(right.text)
+		isSplitAmount := slices.Contains(c.fields, fieldAmount) && splitNumberSyntax.MatchString(joined) && !threePartNumberSyntax.MatchString(right.text)
 		if !isSplitAmount {
 			record[i].text = joined
 		}
@@ -57,7 +56,7 @@ func (v *validator) findOtherReadings(r *checkedRow) {
 		var err error
 		if (isSplitAmount || payout.Amount != r.payout.Amount) && len(v.options.ExpectedTotals) == 0 {
 			err = fmt.Errorf("%.40q may be one value, which changes the amount; state the file's total with --expect-total", joined)
-		} else if slices.Contains(fields, fieldBeneficiary) && v.separator == ',' && right.followsSpace && !isSpacedRecord(r.record[1:len(v.columns)]) {
+		} else if slices.Contains(c.fields, fieldBeneficiary) && v.separator == ',' && right.followsSpace && slices.ContainsFunc(r.record[1:len(v.columns)], recordCell.lacksSpace) {
 			joined = left.text + ", " + right.text
 			err = v.options.ApplyAcceptedValues(fmt.Errorf("%.40q may be one beneficiary", joined), joined)
 		}
@@ -70,20 +69,14 @@ func (v *validator) findOtherReadings(r *checkedRow) {
 	}
 }
 
-// isSpacedRecord reports whether the writer puts a space after every separator.
-func isSpacedRecord(record []recordCell) bool {
-	return !slices.ContainsFunc(record, func(c recordCell) bool { return !c.followsSpace && !c.isQuoted })
-}
-
-// checkPaddedAmount refuses an amount such as 001,250, which the parser reads with a decimal comma.
-func (v *validator) checkPaddedAmount(r *checkedRow) error {
+// checkPaddedAmount objects to an amount such as 001,250, which the parser reads with a decimal comma.
+func (v *validator) checkPaddedAmount(r *checkedRow) {
 	for _, index := range v.profile.fields[fieldAmount].columns {
 		text := r.cells[index].value
 		if v.options.DecimalSeparator == "" && strings.IndexAny(text, digits) == strings.Index(text, "0") && paddedGroupSyntax.MatchString(text) && !r.amounts.isCanonical(text, r.payout.Amount.Currency) {
-			return fmt.Errorf("%q is ambiguous: its separator may group thousands or start a fraction; write it without the zeros that pad it", text)
+			v.addObjection(r, fieldAmount, text, fmt.Errorf("%q is ambiguous: its separator may group thousands, but is read as the start of a fraction; write it without the zeros that pad it", text))
 		}
 	}
-	return nil
 }
 
 // checkLineEnd objects to a last line that may have been cut inside a value whose start is valid too.
@@ -113,9 +106,8 @@ func (v *validator) checkLineEnd(r *checkedRow) {
 			return f != fieldCurrency
 		}
 	}
-	fields := v.profile.listFields(last.index)
-	mayLackValue := value == "" && len(fields) == 0 && !last.isIgnored && (last.index >= 0 || lint.MayBearOnPayment(last.name))
-	if mayLackValue || slices.ContainsFunc(fields, mayBeCut) {
+	mayLackValue := value == "" && len(last.fields) == 0 && !last.isIgnored && (last.index >= 0 || lint.MayBearOnPayment(last.name))
+	if mayLackValue || slices.ContainsFunc(last.fields, mayBeCut) {
 		err := fmt.Errorf("the last line has no line end, so %.40q is ambiguous: the file may have been cut inside it; if the file is whole, end the line or, for an amount, pass --expect-total", value)
 		if err = v.options.ApplyAcceptedValues(err, cmp.Or(value, r.payout.RequestID)); err != nil {
 			r.objections = append(r.objections, &RowError{Line: r.line, Column: last.position, Cause: err})

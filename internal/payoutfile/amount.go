@@ -46,27 +46,20 @@ func readDecimal(syntax *regexp.Regexp, text string) (decimal, bool) {
 	if match == nil || text == "" {
 		return decimal{}, false
 	}
-	digits := strings.Map(func(r rune) rune {
-		if r < '0' || r > '9' {
-			return -1
-		}
-		return r
-	}, match[1])
-	return decimal{strings.TrimLeft(digits, "0"), strings.TrimRight(match[2], "0")}, true
+	integer := strings.Join(strings.FieldsFunc(match[1], func(r rune) bool { return r < '0' || r > '9' }), "")
+	return decimal{strings.TrimLeft(integer, "0"), strings.TrimRight(match[2], "0")}, true
 }
 
 func (d decimal) String() string {
 	return strings.TrimSuffix(cmp.Or(d.integer, "0")+"."+d.fraction, ".")
 }
 
-// amountParser reads the amounts of one file.
+// amountParser reads one amount.
 type amountParser struct {
 	separator DecimalSeparator
-	// isPointDefault is true for a file in the standard form. There 1.234, in a
-	// currency with three decimals, is the canonical amount, unless the file also
-	// has an amount that is valid only with a decimal comma.
-	isPointDefault                    bool
-	usedPointDefault, hasDecimalComma bool
+	// isPointDefault is true for a file in the standard form. There 1.234, in a currency with three decimals,
+	// is the canonical amount, unless the file also has an amount that is valid only with a decimal comma.
+	isPointDefault, usedPointDefault, hasDecimalComma bool
 }
 
 func (p *amountParser) parseAmount(text string, code receipt.Currency) (receipt.Amount, error) {
@@ -128,23 +121,17 @@ func (p *amountParser) chooseReading(text string, code receipt.Currency) (decima
 	withComma, isCommaValid := readDecimal(commaSyntax, text)
 	isPointValid = isPointValid && p.separator != DecimalComma
 	isCommaValid = isCommaValid && p.separator != DecimalPoint
-	amount := withPoint
 	switch {
-	case !isPointValid && !isCommaValid && p.separator != "":
-		return amount, fmt.Errorf("%.40q is not a positive number with a decimal %s", text, p.separator)
 	case !isPointValid && !isCommaValid:
-		return amount, fmt.Errorf("%.40q is not a positive decimal number, such as 1234.50", text)
+		return decimal{}, fmt.Errorf("%.40q is not a positive number with a decimal %s", text, cmp.Or(p.separator, "point or comma, such as 1234.50"))
 	case !isPointValid:
-		amount, p.hasDecimalComma = withComma, true
+		p.hasDecimalComma = true
+		return withComma, nil
 	case !isCommaValid || withPoint == withComma:
-		return amount, nil
-	case p.isCanonical(text, code) && !p.hasDecimalComma:
+	case p.isCanonical(text, code):
 		p.usedPointDefault = true
 	default:
-		return amount, fmt.Errorf("%q is ambiguous: it is %s with a decimal point and %s with a decimal comma; rewrite it, or set --decimal-separator", text, withPoint, withComma)
+		return decimal{}, fmt.Errorf("%q is ambiguous: it is %s with a decimal point and %s with a decimal comma; rewrite it, or set --decimal-separator", text, withPoint, withComma)
 	}
-	if p.usedPointDefault && p.hasDecimalComma {
-		return amount, fmt.Errorf("%.40q has a decimal comma, which makes an earlier amount of the form 1.234 ambiguous; use one decimal separator in the file", text)
-	}
-	return amount, nil
+	return withPoint, nil
 }

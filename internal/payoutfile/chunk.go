@@ -20,11 +20,9 @@ const (
 // checkedRow is a row with the results of the checks that need no other row.
 type checkedRow struct {
 	row
-	problems []*RowError
-	// amounts is the parser's state after this row.
-	amounts amountParser
-	payout  receipt.Payout
-	// The remaining fields are set only if all fields are valid.
+	problems   []*RowError
+	amounts    amountParser
+	payout     receipt.Payout
 	message    []byte
 	objections []*RowError
 	// unsignedHash covers the extra cells, in any order.
@@ -34,28 +32,26 @@ type checkedRow struct {
 }
 
 // readChunk returns the rows up to the end of the chunk, or up to the error.
-func readChunk(reader rowReader) ([]checkedRow, error) {
+func readChunk(readRow func() (row, error)) ([]checkedRow, error) {
 	chunk := make([]checkedRow, 0, maxChunkRows)
 	for size := 0; len(chunk) < maxChunkRows && size < maxChunkBytes; {
-		next, err := reader.readRow()
+		next, err := readRow()
+		chunk, size = append(chunk, checkedRow{row: next}), size+next.size
 		if problem, isRowError := errors.AsType[*RowError](err); isRowError {
-			chunk = append(chunk, checkedRow{problems: []*RowError{problem}})
+			chunk[len(chunk)-1].problems = []*RowError{problem}
 		} else if err != nil {
-			return chunk, err
-		} else {
-			chunk = append(chunk, checkedRow{row: next})
+			return chunk[:len(chunk)-1], err
 		}
-		size += next.size
 	}
 	return chunk, nil
 }
 
 // checkRow changes only r and v.hasSingleReading, so calls for different rows may be concurrent.
-func (v *validator) checkRow(r *checkedRow, amounts amountParser) {
-	if r.cells == nil {
+func (v *validator) checkRow(r *checkedRow) {
+	if r.problems != nil {
 		return
 	}
-	*r = checkedRow{row: r.row, amounts: amounts}
+	r.amounts = amountParser{separator: v.options.DecimalSeparator, isPointDefault: v.separator == ',' || v.separator == 0}
 	if r.payout, r.problems = v.parsePayout(&r.row, &r.amounts); r.problems != nil {
 		return
 	}

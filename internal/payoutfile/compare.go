@@ -31,11 +31,6 @@ func NormalizeMessage(message []byte) []byte {
 	return normalized
 }
 
-// IsSamePayout reports whether logged has the fields of the row whose message is expected.
-func IsSamePayout(expected, logged []byte) bool {
-	return bytes.Equal(expected, logged) || bytes.Equal(expected, NormalizeMessage(logged))
-}
-
 // Relation is what a logged message means for the row that has its request ID.
 type Relation int
 
@@ -55,15 +50,13 @@ const (
 
 // ComparePayouts takes the message of a row and the logged message with its request ID.
 func ComparePayouts(expected, logged []byte) Relation {
-	if IsSamePayout(expected, logged) {
+	normalized := NormalizeMessage(logged)
+	if bytes.Equal(expected, logged) || bytes.Equal(expected, normalized) {
 		return RelationSame
 	}
-	row, err := receipt.ParsePayout(expected)
-	if err != nil {
-		return RelationUndecided
-	}
-	signed, err := receipt.ParsePayout(NormalizeMessage(logged))
-	if err != nil {
+	row, rowErr := receipt.ParsePayout(expected)
+	signed, signedErr := receipt.ParsePayout(normalized)
+	if rowErr != nil || signedErr != nil {
 		return RelationUndecided
 	}
 	if signed.Amount != row.Amount || signed.Account != row.Account && account.IsIBAN(signed.Account) && account.IsIBAN(row.Account) {

@@ -31,7 +31,7 @@ func TestLoggedMessageEqualsTheRowWithItsFields(t *testing.T) {
 		logged := buildMessage(edit)
 		messages, _, err := readMessages(t, string(logged))
 		assert.RequireNoError(t, err)
-		if messages[0] == string(logged) || !IsSamePayout([]byte(messages[0]), logged) {
+		if messages[0] == string(logged) || ComparePayouts([]byte(messages[0]), logged) != RelationSame {
 			t.Errorf("the row of %+q gives %+q, expected other bytes of the same payout", logged, messages[0])
 		}
 	}

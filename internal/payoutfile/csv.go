@@ -30,11 +30,11 @@ var (
 type csvReader struct {
 	*layout
 	text *bufio.Reader
-	line int // the last one read
-	// peekedLines were read from text in the search for the header, and follow line.
-	peekedLines []string
-	// peekErr is the error that follows peekedLines, or nil.
-	peekErr error
+	// line is the number of the last line that was read. The search for the header moves it back.
+	line int
+	// firstLines holds the lines that this search has read, and readErr the error that follows the last line.
+	firstLines []string
+	readErr    error
 	// lastLine is the text of line.
 	lastLine string
 	// headerSize counts the header's cells, with the blank ones at its end.
@@ -58,84 +58,71 @@ func countCells(record []recordCell, isCounted func(string) bool) (count int) {
 
 func countValues(record []recordCell) int { return len(record) - countCells(record, isBlank) }
 
-// headerCandidate is a record that may name the columns.
-type headerCandidate struct {
-	record    []recordCell
-	separator rune
-	// It occupies peekedLines[start:end].
-	start, end int
-	// knownCount counts the names that the profile has.
-	knownCount int
-}
-
-// findHeader returns the first record with all of the profile's names, or with three fields' names. Failing that,
-// it returns the most similar record, whose names serve only for the error and the draft profile.
-func (r *csvReader) findHeader() (best headerCandidate) {
+// findHeader returns the line and the separator of the first record with all of the profile's names, or with three fields'
+// names. Failing that, it returns those of the most similar record, whose names serve only for the error and the draft profile.
+func (r *csvReader) findHeader() (bestLine int, bestSeparator rune) {
 	sufficientCount := len(r.profile.columns)
 	if r.profile == standardProfile {
 		sufficientCount = minHeaderSize
 	}
-	isKnown := func(name string) bool { return r.profile.findColumn(name) >= 0 }
-	for start := range maxHeaderLine {
+	bestScore := 0
+	for line := 1; line <= maxHeaderLine; line++ {
 		for _, separator := range fieldSeparators {
-			candidate := r.peekRecord(start, separator)
-			if candidate.record == nil || strings.ContainsAny(strings.TrimSpace(r.peekedLines[start]), "\x00\r") {
+			record := r.rereadRecord(line, separator)
+			if record == nil || strings.ContainsAny(strings.TrimSpace(r.firstLines[line-1]), "\x00\r") {
 				continue
 			}
-			candidate.knownCount = countCells(candidate.record[:min(len(candidate.record), maxColumns)], isKnown)
-			if candidate.knownCount >= sufficientCount {
-				return candidate
+			record = record[:min(len(record), maxColumns)]
+			knownCount := countCells(record, func(name string) bool { return !isBlank(name) && r.profile.findColumn(name) >= 0 })
+			if knownCount >= sufficientCount {
+				return line, separator
 			}
-			isBetter := candidate.knownCount > best.knownCount || candidate.knownCount == best.knownCount && len(candidate.record) > len(best.record)
-			if isBetter && countValues(candidate.record) >= minHeaderSize && countCells(candidate.record, isNumber) == 0 {
-				best = candidate
+			if score := knownCount*maxColumns + countValues(record); score > bestScore && countValues(record) >= minHeaderSize && countCells(record, isNumber) == 0 {
+				bestScore, bestLine, bestSeparator = score, line, separator
 			}
 		}
 	}
-	return best
+	return bestLine, bestSeparator
 }
 
-// newCSVReader reads the titles and the header.
-func newCSVReader(l *layout, text *bufio.Reader) (*csvReader, error) {
-	r := &csvReader{layout: l, text: text}
-	found := r.findHeader()
-	if found.record == nil {
-		return nil, fmt.Errorf("%s; %s", r.describeMissingHeader(), acceptedFormats)
+// readHeader reads the titles and the header.
+func (r *csvReader) readHeader() error {
+	var headerLine int
+	if headerLine, r.separator = r.findHeader(); headerLine == 0 {
+		return fmt.Errorf("%s; %s", r.describeMissingHeader(), acceptedFormats)
 	}
-	l.separator, l.isStandard, l.headerLine, r.headerSize = found.separator, found.separator == ',', found.start+1, len(found.record)
-	for i, line := range r.peekedLines[:found.start] {
-		// Sorting a sheet together with its header moves payouts above it.
-		if r.mayBePayout(r.peekRecord(i, r.separator).record) || r.mayBePayout(splitAtEverySeparator(line, r.separator)) {
-			return nil, fmt.Errorf("line %d may be a payout, but is above the header on line %d; move or delete it", i+1, l.headerLine)
+	for i, line := range r.firstLines[:headerLine-1] {
+		// Sorting a sheet together with its header moves payouts above it. Such a row may have a stray quote.
+		unquoted, _ := splitRecord(strings.ReplaceAll(line, `"`, "'"), r.separator, nil)
+		if r.mayBePayout(r.rereadRecord(i+1, r.separator)) || r.mayBePayout(unquoted) {
+			return fmt.Errorf("line %d may be a payout, but is above the header on line %d; move or delete it", i+1, headerLine)
 		}
 		if title := cleanText(strings.TrimFunc(line, func(c rune) bool { return c == r.separator || c == '"' || isPadding(c) })); title != "" {
-			l.titles = append(l.titles, title)
+			r.titles = append(r.titles, title)
 		}
 	}
-	r.line, r.peekedLines = found.end, r.peekedLines[found.end:]
-	names := found.record
-	for isBlank(names[len(names)-1].text) {
+	names := r.rereadRecord(headerLine, r.separator)
+	for r.headerSize = len(names); isBlank(names[len(names)-1].text); {
 		names = names[:len(names)-1]
 	}
-	if slices.ContainsFunc(names, r.containsRow) {
-		return nil, fmt.Errorf("line %d: a quoted name in the header holds lines that read as payout rows; remove the stray quote", l.headerLine)
-	}
 	for i, name := range names {
-		added, err := l.addColumn(name.text, i+1)
-		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", l.headerLine, err)
-		}
-		if first := l.findColumn(added.index); added.index >= 0 && first != added {
-			return nil, fmt.Errorf("line %d: header has %s in columns %d and %d; if their names differ, choose one with --profile", l.headerLine, l.profile.columns[added.index].name, first.position, i+1)
+		added, err := r.addColumn(name.text, i+1)
+		switch {
+		case err != nil:
+			return fmt.Errorf("line %d: %w", headerLine, err)
+		case r.containsRow(name):
+			return fmt.Errorf("line %d: a quoted name in the header holds lines that read as payout rows; remove the stray quote", headerLine)
+		case added.index >= 0 && r.findColumn(added.index) != added:
+			return fmt.Errorf("line %d: header has %s in columns %d and %d; if their names differ, choose one with --profile", headerLine, r.profile.columns[added.index].name, r.findColumn(added.index).position, i+1)
 		}
 	}
-	return r, nil
+	return nil
 }
 
 func (r *csvReader) describeMissingHeader() string {
-	switch start := strings.TrimSpace(strings.Join(r.peekedLines, "")); {
-	case r.peekErr != nil && !errors.Is(r.peekErr, io.EOF):
-		return r.peekErr.Error()
+	switch start := strings.TrimSpace(strings.Join(r.firstLines, "")); {
+	case r.readErr != nil && !errors.Is(r.readErr, io.EOF):
+		return r.readErr.Error()
 	case start == "":
 		return fmt.Sprintf("file is empty, or starts with %d empty lines", maxHeaderLine)
 	case strings.Contains(start, "\r") && !strings.Contains(start, "\n"):
@@ -145,42 +132,31 @@ func (r *csvReader) describeMissingHeader() string {
 }
 
 func (r *csvReader) readNextLine() (string, error) {
-	r.line++
-	if len(r.peekedLines) > 0 {
-		r.lastLine, r.peekedLines = r.peekedLines[0], r.peekedLines[1:]
+	if r.line++; r.line <= len(r.firstLines) {
+		r.lastLine = r.firstLines[r.line-1]
 		return r.lastLine, nil
 	}
-	if r.peekErr != nil {
-		return "", r.peekErr
+	if r.readErr == nil {
+		var line []byte
+		line, r.readErr = ReadLine(r.text, r.line)
+		if r.lastLine = string(line); r.readErr == nil && r.headerSize == 0 {
+			r.firstLines = append(r.firstLines, r.lastLine)
+		}
 	}
-	line, err := ReadLine(r.text, r.line)
-	r.lastLine = string(line)
-	return r.lastLine, err
+	return r.lastLine, r.readErr
 }
 
-// peekRecord splits the record that starts at peekedLines[start], and consumes none of its lines:
-// a quote that is left open may be a title's. The record is nil if it is invalid.
-func (r *csvReader) peekRecord(start int, separator rune) headerCandidate {
-	result := headerCandidate{separator: separator, start: start, end: start}
-	peekLine := func() (string, error) {
-		for r.peekErr == nil && result.end >= len(r.peekedLines) {
-			var line []byte
-			if line, r.peekErr = ReadLine(r.text, len(r.peekedLines)+1); r.peekErr == nil {
-				r.peekedLines = append(r.peekedLines, string(line))
-			}
-		}
-		if result.end >= len(r.peekedLines) {
-			return "", r.peekErr
-		}
-		result.end++
-		return r.peekedLines[result.end-1], nil
+// rereadRecord returns the record that starts on line, or nil if it is invalid: a quote that is left open may be a title's.
+func (r *csvReader) rereadRecord(line int, separator rune) (record []recordCell) {
+	r.line = line - 1
+	text, err := r.readNextLine()
+	if err == nil {
+		record, err = splitRecord(text, separator, r.readNextLine)
 	}
-	if line, err := peekLine(); err == nil {
-		if record, err := splitRecord(line, separator, peekLine); err == nil {
-			result.record = record
-		}
+	if err != nil {
+		return nil
 	}
-	return result
+	return record
 }
 
 // getMinValueCount returns the least number of values in a payout's row. Its reference may be empty.
@@ -213,8 +189,8 @@ func (r *csvReader) readRow() (row, error) {
 		}
 		result := r.buildRow(number, record)
 		result.isUnterminated = !strings.ContainsAny(r.lastLine[len(r.lastLine)-1:], "\r\n") && !record[len(record)-1].isQuoted
-		if id := result.cells[fieldRequestID].value; !r.options.IsSigning && r.profile == standardProfile && (hasPaddedQuote(line, id) || hasPaddedQuote(r.lastLine, id)) {
-			r.paddedRequestIDs = append(r.paddedRequestIDs, strings.TrimFunc(id, isPadding))
+		if id := result.cells[0].column; r.profile == standardProfile && id != nil && record[id.position-1].hasHiddenPadding {
+			r.paddedRequestIDs = append(r.paddedRequestIDs, strings.TrimFunc(record[id.position-1].text, isPadding))
 		}
 		return result, nil
 	}

@@ -29,10 +29,7 @@ func quoteTexts(texts ...string) string {
 }
 
 func (c *column) describeValues() string {
-	if len(c.samples) > maxListedValues {
-		return quoteTexts(c.samples[:maxListedValues]...) + " and more"
-	}
-	return quoteTexts(c.samples...)
+	return quoteTexts(c.samples[:min(len(c.samples), maxListedValues)]...)
 }
 
 // proposeColumns returns the columns that evidently make up f, or nil.
@@ -90,7 +87,7 @@ func (l *layout) addDraft(err error) error {
 		case len(c.samples) == 1 && verdict <= lint.ColumnIsUnknown && !lint.MayBeBankCode(c.samples[0]):
 			fmt.Fprintf(&requirements, "%s = [%s]\n", quoteTexts(c.name), c.describeValues())
 		default:
-			fmt.Fprintf(&requirements, "%s = [] # the file has %s\n", quoteTexts(c.name), c.describeValues())
+			fmt.Fprintf(&requirements, "%s = [] # the first values in the file: %s\n", quoteTexts(c.name), c.describeValues())
 		}
 	}
 	return fmt.Errorf("%w\n\nTo read the file as it is, save this draft, complete it, and pass it with --profile. Remove a column from [require] when you use it in [fields], "+

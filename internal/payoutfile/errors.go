@@ -20,19 +20,14 @@ type RowError struct {
 }
 
 func (e *RowError) Error() string {
-	switch {
-	case e.Column > 0 && e.Field != "":
-		return fmt.Sprintf("line %d, column %d (%s): %v", e.Line, e.Column, e.Field, e.Cause)
-	case e.Column > 0:
-		return fmt.Sprintf("line %d, column %d: %v", e.Line, e.Column, e.Cause)
-	case e.Field != "":
-		return fmt.Sprintf("line %d, field %s: %v", e.Line, e.Field, e.Cause)
+	position := fmt.Sprintf("line %d", e.Line)
+	if e.Column > 0 {
+		position += strings.TrimSuffix(fmt.Sprintf(", column %d (%s)", e.Column, e.Field), " ()")
+	} else if e.Field != "" {
+		position += ", field " + e.Field
 	}
-	return fmt.Sprintf("line %d: %v", e.Line, e.Cause)
+	return fmt.Sprintf("%s: %v", position, e.Cause)
 }
-
-// Unwrap returns Cause.
-func (e *RowError) Unwrap() error { return e.Cause }
 
 // RowErrors lists the first problems of a file, in input order, and counts all.
 type RowErrors struct {

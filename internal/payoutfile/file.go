@@ -5,7 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
-	"iter"
+	"os"
 	"slices"
 
 	"github.com/purlane/custody/internal/platform/process"
@@ -15,7 +15,7 @@ import (
 // safe for concurrent use.
 type File struct {
 	Summary *Summary
-	rows    *spool
+	*spool
 }
 
 // OpenFile validates the payout file at path. A caller that signs must obey Summary.Objections.
@@ -25,12 +25,15 @@ func OpenFile(ctx context.Context, path string, options ReadOptions) (*File, err
 		return nil, err
 	}
 	defer input.Close()
-	rows, err := newSpool(options.SpoolDirectory)
+	temporary, err := os.CreateTemp(options.SpoolDirectory, ".custody-rows-*")
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("create temporary file: %w", err)
 	}
-	file := &File{rows: rows}
-	if file.Summary, err = validateRows(ctx, input, options, rows); err != nil {
+	file := &File{spool: newSpool(temporary)}
+	if err = os.Remove(temporary.Name()); err == nil {
+		file.Summary, err = validateRows(ctx, input, options, file.spool)
+	}
+	if err != nil {
 		file.Close()
 		return nil, NewRefusal(path, err)
 	}
@@ -47,31 +50,27 @@ func NewRefusal(path string, cause error) error {
 // others before it returns their RowErrors. An ID with conflicting rows gets a hash that no message has.
 func VisitMessageHashes(ctx context.Context, input io.Reader, options ReadOptions, visit func(requestID string, messageHash [sha256.Size]byte)) error {
 	options.hashesMessages = true
-	rows := newSpoolWithStorage(&memoryStorage{})
+	rows := newSpool(&memoryStorage{})
 	summary, validationErr := validateRows(ctx, input, options, rows)
 	if summary == nil {
 		return validationErr
 	}
-	slices.Sort(summary.conflictingLines)
-	for row, err := range rows.readRows() {
-		if err != nil {
+	for row, err := range rows.ReadRows() {
+		switch firstLine, hasConflict := summary.conflictLines[row.RequestID]; {
+		case err != nil:
 			return err
-		}
-		if _, hasConflict := slices.BinarySearch(summary.conflictingLines, row.Line); hasConflict {
-			visit(row.RequestID, sha256.Sum256(nil))
-		} else if _, isInvalid := slices.BinarySearch(summary.invalidLines, row.Line); !isInvalid {
+		case !hasConflict:
 			visit(row.RequestID, [sha256.Size]byte(row.Message))
+		case row.Line == firstLine:
+			visit(row.RequestID, sha256.Sum256(nil))
 		}
 	}
 	return validationErr
 }
 
-// Close releases the temporary file that holds the rows.
-func (f *File) Close() { _ = f.rows.file.Close() }
-
 // FindRow returns the first row with exactly the request ID, or nil.
 func (f *File) FindRow(requestID string) (*Row, error) {
-	row, _, err := f.rows.findSlot(requestID)
+	row, _, err := f.findSlot(requestID)
 	if err != nil || row == nil || row.RequestID != requestID {
 		return nil, err
 	}
@@ -81,12 +80,9 @@ func (f *File) FindRow(requestID string) (*Row, error) {
 // CheckSingleReading returns an error if an earlier release may have signed the row with
 // requestID under another ID, about which a cancellation of requestID proves nothing.
 func (f *File) CheckSingleReading(requestID string) error {
-	if !slices.Contains(f.Summary.paddedRequestIDs, requestID) {
+	if !slices.Contains(f.Summary.layout.paddedRequestIDs, requestID) {
 		return nil
 	}
 	return fmt.Errorf("request_id %q has an invisible character before its opening quote, so an earlier release may have signed the row as %q; "+
 		"cancel that ID with --key, and only after exit code 0 remove the character and repeat this command", requestID, `"`+requestID+`"`)
 }
-
-// ReadRows yields all rows in input order, repeated rows included, or ends with an error.
-func (f *File) ReadRows() iter.Seq2[Row, error] { return f.rows.readRows() }

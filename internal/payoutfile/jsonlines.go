@@ -3,6 +3,7 @@ package payoutfile
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -33,40 +34,28 @@ func (r *jsonReader) readRow() (row, error) {
 // parseObject reads members one by one, since json.Unmarshal would silently keep
 // the last of two amounts.
 func (r *jsonReader) parseObject(line []byte) (row, error) {
-	if err := json.Unmarshal(line, new(json.RawMessage)); err != nil {
-		return row{}, &RowError{Line: r.line, Cause: fmt.Errorf("expected one JSON object a line: %w", err)}
-	}
-	if line[0] != '{' {
-		return row{}, &RowError{Line: r.line, Cause: errors.New("expected one JSON object a line")}
+	if err := json.Unmarshal(line, new(struct{})); err != nil || line[0] != '{' {
+		return row{}, &RowError{Line: r.line, Cause: fmt.Errorf("expected one JSON object a line: %w", cmp.Or(err, errors.New("found null")))}
 	}
 	result := r.newRow(r.line)
 	result.size = len(line)
 	decoder := json.NewDecoder(bytes.NewReader(line))
-	_, err := decoder.Token()
+	_, _ = decoder.Token() // The line is valid JSON, so the decoder cannot fail.
 	var problem error
-	for err == nil && decoder.More() {
-		var member *column
+	for decoder.More() {
+		token, _ := decoder.Token()
+		name, _ := token.(string)
 		var value json.RawMessage
-		if member, err = r.readName(decoder); err == nil {
-			err = decoder.Decode(&value)
+		err := decoder.Decode(&value)
+		if err == nil && r.columnsByName[name] == nil {
+			r.columnsByName[name], err = r.addColumn(name, 0)
 		}
-		if err == nil && problem == nil {
-			problem = r.addMember(&result, member, value)
+		if err != nil {
+			return row{}, fmt.Errorf("line %d: %w", r.line, err)
 		}
-	}
-	if err != nil {
-		return row{}, fmt.Errorf("line %d: %w", r.line, err)
+		problem = cmp.Or(problem, r.addMember(&result, r.columnsByName[name], value))
 	}
 	return result, problem
-}
-
-func (r *jsonReader) readName(decoder *json.Decoder) (*column, error) {
-	token, err := decoder.Token()
-	name, _ := token.(string)
-	if err == nil && r.columnsByName[name] == nil {
-		r.columnsByName[name], err = r.addColumn(name, 0)
-	}
-	return r.columnsByName[name], err
 }
 
 // addMember takes a string's content, null as an empty cell, and any other value as its JSON text.

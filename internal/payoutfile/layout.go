@@ -31,6 +31,8 @@ type column struct {
 	// index is that in Profile.columns, or -1 for an extra column, which the profile does not read.
 	index                             int
 	isIgnored, hasBankCodes, hasIBANs bool
+	// fields holds those that use the column.
+	fields []field
 	// unit holds the symbols in name.
 	unit string
 
@@ -42,15 +44,18 @@ type column struct {
 	mayCompleteAccount bool
 }
 
+func (c *column) String() string { return c.name }
+
 // isUnexplained is true for a column about which the user has said nothing.
 func (c *column) isUnexplained() bool { return c.index < 0 && !c.isIgnored }
 
 func (c *column) addSample(value string) {
 	c.valueCount++
-	if len(c.samples) < maxSampleCount && !slices.Contains(c.samples, value) {
-		if sample := cleanText(value[:min(len(value), maxSampleLength)]); !slices.Contains(c.samples, sample) {
-			c.samples = append(c.samples, strings.Clone(sample))
-		}
+	if len(c.samples) == maxSampleCount || slices.Contains(c.samples, value) {
+		return
+	}
+	if sample := cleanText(value[:min(len(value), maxSampleLength)]); !slices.Contains(c.samples, sample) {
+		c.samples = append(c.samples, strings.Clone(sample))
 	}
 }
 
@@ -85,11 +90,8 @@ func (r *row) addCell(column *column, value string) {
 type layout struct {
 	options *ReadOptions
 	profile *Profile
-	// isStandard is true for JSON Lines and for comma-separated values.
-	isStandard bool
-	// separator and headerLine are 0 in JSON Lines.
-	separator  rune
-	headerLine int
+	// separator is 0 in JSON Lines.
+	separator rune
 	// titles holds the text of the lines above the header.
 	titles []string
 	// columns grows while JSON Lines are read. In CSV it omits the unnamed columns at the end.
@@ -110,6 +112,7 @@ func (l *layout) addColumn(name string, position int) (*column, error) {
 	} else if c.isIgnored {
 		c.index = -1
 	}
+	c.fields = l.profile.listFields(c.index)
 	c.hasIBANs = findField(name) == int(fieldAccount) && strings.Contains(c.foldedName, "iban")
 	c.hasBankCodes, c.unit = lint.IsBankCodeName(name), amountUnitSyntax.FindString(name)
 	l.columns = append(l.columns, c)
@@ -138,28 +141,25 @@ func (l *layout) newFieldError(r *row, f field, cause error) *RowError {
 }
 
 // checkColumns returns an error if the file lacks a column of the profile, or has one that the user's profile does not list.
-func (l *layout) checkColumns() error {
+func (l *layout) checkColumns() (err error) {
 	var missing, unlisted []string
 	for index, expected := range l.profile.columns {
 		if !expected.isOptional && l.findColumn(index) == nil {
-			missing = append(missing, fmt.Sprintf("%.64q", expected.name))
+			missing = append(missing, expected.name)
 		}
 	}
 	for _, c := range l.columns {
 		if l.profile != standardProfile && c.isUnexplained() && (c.name != "" || c.valueCount > 0) {
-			unlisted = append(unlisted, fmt.Sprintf("%.64q", c.name))
+			unlisted = append(unlisted, c.name)
 		}
 	}
-	var errs []error
-	if len(missing) > 0 && l.headerLine > 0 {
-		errs = append(errs, fmt.Errorf("line %d: header lacks the columns %s", l.headerLine, strings.Join(missing, ", ")))
-	} else if len(missing) > 0 {
-		errs = append(errs, fmt.Errorf("no row has the members %s", strings.Join(missing, ", ")))
+	if len(missing) > 0 {
+		err = fmt.Errorf("the file lacks the columns %s", quoteTexts(missing...))
 	}
 	if len(unlisted) > 0 {
-		errs = append(errs, fmt.Errorf("the profile does not mention the columns %s; use each in fields, or list it in require or ignore", strings.Join(unlisted, ", ")))
+		err = errors.Join(err, fmt.Errorf("the profile does not mention the columns %.2000s; use each in fields, or list it in require or ignore", quoteTexts(unlisted...)))
 	}
-	return errors.Join(errs...)
+	return err
 }
 
 // simplifyName removes letter case and word separators. It keeps symbols, which tell "Amount (€)" from "Amount".

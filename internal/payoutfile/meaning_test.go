@@ -45,23 +45,23 @@ func TestRowWithAnotherMeaningIsRefused(t *testing.T) {
 			formatFile("account", "<NA>"), formatFile("executing_bank", "undefined"), formatFile("pay_by", "NaT"), formatFile("replaces", "(null)"),
 			formatFile("account", "-"), formatFile("executing_bank", "?"), header + ".,k,1,EUR,A,\n", header + "a,k,1,EUR,[object Object],\n",
 		},
-		"not to be paid":           {formatFile("State", "Void"), formatFile("Note", "DO NOT PAY - disputed"), formatFile("Type", "Direct debit")},
-		"but an IBAN of DE has 22": {formatFile("account", "DE8937040044532013000"), formatFile("account", "DE89 3704 0044"), formatFile("account", germanIBAN+" (main)")},
-		"wrong check digits":       {formatFile("account", "DE88_3704/0044–0532–0130–00")},
-		"damaged IBAN":             {formatFile("account", "DE8O370400440532013000"), formatFile("account", "DE89 **** **** **** **30 00"), formatFile("account", "DЕ89370400440532013000")},
-		"text before an IBAN":      {formatFile("account", "Konto: "+germanIBAN)},
-		"needs a new request ID":   {formatFile("replaces", "a")},
-		`line 2: header lacks the columns "request_id", "k`: {"Export\nid;Amount;Currency;Payee\n1;2;EUR;A\n"},
-		"is ISO 20022 XML":             {`<?xml version="1.0"?>` + "\n" + `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.001.001.09">`},
-		"is a SWIFT MT":                {"{1:F01BANKDEFFAXXX0000000000}{2:I101}"},
-		"on several lines":             {"{\n  \"payouts\": []\n}"},
-		"order of day and month":       {formatFile("pay_by", "03/04/2040")},
-		"no day of the calendar":       {formatFile("pay_by", "2041-02-29"), formatFile("pay_by", "31.04.2040")},
-		"year of two digits":           {formatFile("pay_by", "15-Jan-40")},
-		"serial date":                  {formatFile("pay_by", "51150")},
-		"has a time of day":            {formatFile("pay_by", "2040-01-15T09:30:00Z")},
-		"time zone other than UTC":     {formatFile("pay_by", "2040-01-15T00:00:00+09:00")},
-		"not a date in a known format": {formatFile("pay_by", "next week")},
+		"not to be paid":                          {formatFile("State", "Void"), formatFile("Note", "DO NOT PAY - disputed"), formatFile("Type", "Direct debit")},
+		"but an IBAN of DE has 22":                {formatFile("account", "DE8937040044532013000"), formatFile("account", "DE89 3704 0044"), formatFile("account", germanIBAN+" (main)")},
+		"wrong check digits":                      {formatFile("account", "DE88_3704/0044–0532–0130–00")},
+		"damaged IBAN":                            {formatFile("account", "DE8O370400440532013000"), formatFile("account", "DE89 **** **** **** **30 00"), formatFile("account", "DЕ89370400440532013000")},
+		"text before an IBAN":                     {formatFile("account", "Konto: "+germanIBAN)},
+		"needs a new request ID":                  {formatFile("replaces", "a")},
+		`file lacks the columns "request_id", "k`: {"Export\nid;Amount;Currency;Payee\n1;2;EUR;A\n"},
+		"is ISO 20022 XML":                        {`<?xml version="1.0"?>` + "\n" + `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.001.001.09">`},
+		"is a SWIFT MT":                           {"{1:F01BANKDEFFAXXX0000000000}{2:I101}"},
+		"on several lines":                        {"{\n  \"payouts\": []\n}"},
+		"order of day and month":                  {formatFile("pay_by", "03/04/2040")},
+		"no day of the calendar":                  {formatFile("pay_by", "2041-02-29"), formatFile("pay_by", "31.04.2040")},
+		"year of two digits":                      {formatFile("pay_by", "15-Jan-40")},
+		"serial date":                             {formatFile("pay_by", "51150")},
+		"has a time of day":                       {formatFile("pay_by", "2040-01-15T09:30:00Z")},
+		"time zone other than UTC":                {formatFile("pay_by", "2040-01-15T00:00:00+09:00")},
+		"not a date in a known format":            {formatFile("pay_by", "next week")},
 	} {
 		for _, text := range texts {
 			if _, _, err := readMessages(t, text); err == nil || !strings.Contains(err.Error(), expected) {
@@ -121,7 +121,7 @@ func TestIgnoredColumnIsNeitherCheckedNorSigned(t *testing.T) {
 		"a,k,1,EUR,A,,42," + germanIBAN + "," + britishIBAN + ",cancelled,2\n"
 	names := []string{"account", "our_iban", "Order status", "ROW"}
 	messages, summary, err := readMessages(t, text, names...)
-	if err != nil || !strings.Contains(messages[0], germanIBAN) || summary.RepeatedRowCount != 1 || len(summary.UnsignedColumns) != len(names) {
+	if err != nil || !strings.Contains(messages[0], germanIBAN) || summary.RepeatedRowCount != 1 || !strings.Contains(summary.String(), `["Account" "Our IBAN" "Order status" "Row"]`) {
 		t.Fatalf("messages are %q, the summary is %+v and the error is %v", messages, summary, err)
 	}
 	for i, name := range names {
@@ -139,7 +139,7 @@ func BenchmarkValidateRows(b *testing.B) {
 		fmt.Fprintf(&text, "%036d,key-%d,%d.50,EUR,Merchant %[2]d GmbH,Settlement %[1]d,%[4]s,BANKDEFF,2040-01-15,INV-%[1]d\n", i, i%2000, i%5000, germanIBAN)
 	}
 	for b.Loop() {
-		rows := assert.RequireValue(newSpool(b.TempDir()))
+		rows := newSpool(&memoryStorage{})
 		assert.RequireValue(validateRows(b.Context(), strings.NewReader(text.String()), ReadOptions{}, rows))
 		assert.RequireNoError(b, rows.file.Close())
 	}

@@ -10,7 +10,6 @@
 package payoutfile
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -107,14 +106,12 @@ func (l *layout) parsePayout(r *row, amounts *amountParser) (parsed receipt.Payo
 	return parsed, problems
 }
 
-// noColumn stands for the column of a field that has none, or several.
-var noColumn column
-
+// getOnlyColumn returns an empty column if f has none, or several.
 func (l *layout) getOnlyColumn(r *row, f field) *column {
-	if t := &l.profile.fields[f]; t.isOneColumn() {
-		return cmp.Or(r.cells[t.columns[0]].column, &noColumn)
+	if t := &l.profile.fields[f]; t.isOneColumn() && r.cells[t.columns[0]].column != nil {
+		return r.cells[t.columns[0]].column
 	}
-	return &noColumn
+	return new(column)
 }
 
 // fillTemplate returns the text of f. That is empty if all its cells are, so a literal alone is never a value.
@@ -154,27 +151,15 @@ func (l *layout) parseField(r *row, f field) (string, error) {
 		return "", err
 	}
 	value, err := parseValue(f, text)
-	if err != nil && !l.options.IsSigning && canBeLogged(f, text) {
+	if err == nil || l.options.IsSigning || isBlank(text) {
+		return value, err
+	}
+	_, currencyErr := receipt.ParseCurrency(text)
+	isText := f == fieldBeneficiary || f == fieldReference || f == fieldExecutingBank || f == fieldAccount && receipt.CheckAccount(text) == nil
+	if isText && utf8.ValidString(text) || f == fieldCurrency && currencyErr == nil && !lint.IsMinorUnitCode(text) {
 		return text, l.options.ApplyAcceptedValues(err, text)
 	}
-	return value, err
-}
-
-// canBeLogged reports whether the service signs a backend's payout in which f has the value text,
-// which parseValue refuses.
-func canBeLogged(f field, text string) bool {
-	if strings.TrimFunc(text, isPadding) == "" || !utf8.ValidString(text) {
-		return false
-	}
-	switch f {
-	case fieldCurrency:
-		_, err := receipt.ParseCurrency(text)
-		return err == nil && !lint.IsMinorUnitCode(text)
-	case fieldAccount:
-		return receipt.CheckAccount(text) == nil
-	default:
-		return f == fieldBeneficiary || f == fieldReference || f == fieldExecutingBank
-	}
+	return "", err
 }
 
 // parseValue returns the canonical form of any field but the amount.

@@ -22,11 +22,9 @@ func (v *validator) addObjection(r *checkedRow, f field, value string, err error
 func (v *validator) findObjections(r *checkedRow) {
 	payout := &r.payout
 	v.addObjection(r, fieldRequestID, payout.RequestID, lint.CheckRequestID(payout.RequestID))
-	if t := &v.profile.fields[fieldRequestID]; !t.isOneColumn() {
-		for _, index := range t.columns {
-			if part := r.cells[index].value; account.IsPlaceholder(part) && r.objections == nil {
-				v.addObjection(r, fieldRequestID, payout.RequestID, fmt.Errorf("the part %q of %q marks a missing value", part, payout.RequestID))
-			}
+	for _, index := range v.profile.fields[fieldRequestID].columns {
+		if part := r.cells[index].value; part != payout.RequestID && account.IsPlaceholder(part) && r.objections == nil {
+			v.addObjection(r, fieldRequestID, payout.RequestID, fmt.Errorf("the part %q of %q marks a missing value", part, payout.RequestID))
 		}
 	}
 	if payout.Account != "" {
@@ -37,12 +35,8 @@ func (v *validator) findObjections(r *checkedRow) {
 	v.addObjection(r, fieldBeneficiary, payout.Beneficiary, lint.CheckEncoding(payout.Beneficiary, true))
 	v.addObjection(r, fieldReference, payout.Reference, lint.CheckEncoding(payout.Reference, false))
 	v.addObjection(r, fieldExecutingBank, payout.ExecutingBank, cmp.Or(lint.CheckEncoding(payout.ExecutingBank, true), account.CheckBankName(payout.ExecutingBank)))
-	if err := v.checkPaddedAmount(r); err != nil {
-		r.objections = append(r.objections, v.newFieldError(&r.row, fieldAmount, err))
-	}
-	if err := v.options.ApplyAcceptedValues(lint.CheckFirstCell(r.getFirstCell()), r.getFirstCell()); err != nil {
-		r.objections = append(r.objections, &RowError{Line: r.line, Cause: err})
-	}
+	v.addObjection(r, fieldRequestID, r.getFirstCell(), lint.CheckFirstCell(r.getFirstCell()))
+	v.checkPaddedAmount(r)
 }
 
 // getFirstCell returns "" for JSON Lines, and for a cell in quotes.
@@ -63,9 +57,8 @@ func (v *validator) checkAccount(r *checkedRow) {
 		if c.value == "" || !c.column.hasBankCodes {
 			continue
 		}
-		fields := v.profile.listFields(c.column.index)
-		isPart := slices.Contains(fields, fieldAccount)
-		if !isPart && (len(fields) > 0 || strings.Trim(c.value, "0-") == "" || account.IsPlaceholder(c.value)) {
+		isPart := slices.Contains(c.column.fields, fieldAccount)
+		if !isPart && (len(c.column.fields) > 0 || strings.Trim(c.value, "0-") == "" || account.IsPlaceholder(c.value)) {
 			continue
 		}
 		if !isPart && !account.HasBankCode(r.payout.Account, c.value) {
@@ -102,8 +95,14 @@ func (v *validator) addObjections(r *checkedRow, earlier *Row) {
 	}
 	v.checkLineEnd(r)
 	v.previousBank = r.payout.ExecutingBank
-	v.requestIDSigns.addValue(id, r.line)
-	v.firstCellSigns.addValue(r.getFirstCell(), r.line)
+	// A number such as #1001 is no comment if every row has the sign.
+	v.firstRow = cmp.Or(v.firstRow, r)
+	for _, pair := range [...][2]string{{v.firstRow.payout.RequestID, id}, {v.firstRow.getFirstCell(), r.getFirstCell()}} {
+		if lint.IsOrderNumber(pair[0]) != lint.IsOrderNumber(pair[1]) && r.objections == nil {
+			err := fmt.Errorf(`only one of %.40q on line %d and %.40q starts with "#", so it looks like a comment; delete the row if it is not to be paid`, pair[0], v.firstRow.line, pair[1])
+			v.addObjection(r, fieldRequestID, pair[slices.IndexFunc(pair[:], lint.IsOrderNumber)], err)
+		}
+	}
 	for _, objection := range r.objections {
 		v.objections.AddError(objection)
 	}
@@ -132,29 +131,26 @@ func (v *validator) findColumnObjections() (excludesRows bool, err error) {
 			advice = "it looks like a bank code, without which the account means nothing, so a profile must join both"
 		}
 		excludesRows = excludesRows || verdict == lint.ColumnExcludesRows
-		err = errors.Join(err, fmt.Errorf("column %.64q would not be signed, and has %.200s; %s", c.name, cmp.Or(c.describeValues(), "no value"), advice))
+		err = errors.Join(err, fmt.Errorf("column %.64q would not be signed, and has values such as %.200s; %s", c.name, cmp.Or(c.describeValues(), `""`), advice))
 	}
 	return excludesRows, err
 }
 
 // findFileObjections returns the objections to the rows and to the titles.
 func (v *validator) findFileObjections() error {
-	errs := []error{v.objections.GetError(), cmp.Or(v.requestIDSigns.getError(v.options), v.firstCellSigns.getError(v.options)), v.checkTitles("a title", v.titles)}
+	err := errors.Join(v.objections.GetError(), v.checkTitles("a title", v.titles))
 	if !v.hasSingleReading.Load() {
-		errs = append(errs, v.splitObjections.GetError())
+		err = errors.Join(err, v.splitObjections.GetError())
 	}
-	for _, c := range v.columns {
-		if slices.Contains(v.profile.listFields(c.index), fieldAmount) {
-			errs = append(errs, v.checkTitles("the name of the amount's column", []string{c.name}))
-		}
+	if v.firstRow != nil {
+		err = errors.Join(err, v.checkTitles("the name of the amount's column", []string{v.getOnlyColumn(&v.firstRow.row, fieldAmount).name}))
 	}
-	return errors.Join(errs...)
+	return err
 }
 
 // checkTitles requires that titles name no unit, and mention either no currency or exactly those of the rows.
 func (v *validator) checkTitles(subject string, titles []string) (err error) {
-	var mentions []lint.Mention
-	var codes, options []string
+	var mentions, options []string
 	for _, title := range titles {
 		if slices.Contains(v.options.AcceptedValues, title) {
 			continue
@@ -165,37 +161,11 @@ func (v *validator) checkTitles(subject string, titles []string) (err error) {
 			mentions, options = append(mentions, found...), append(options, "--accept-value="+quoteArgument(title))
 		}
 	}
-	for _, total := range v.summary.Totals {
-		codes = append(codes, total.Currency.String())
-	}
+	codes := v.summary.listCurrencies()
 	slices.Sort(mentions)
 	if mentions = slices.Compact(mentions); len(mentions) == 0 || len(codes) == 0 || lint.AreSameCurrencies(mentions, codes) {
 		return err
 	}
 	return errors.Join(err, fmt.Errorf("the file is ambiguous: %s mentions the currencies %q, but the rows are in %s; if each amount is in its row's currency, pass %s",
 		subject, mentions, strings.Join(codes, " and "), strings.Join(options, " ")))
-}
-
-// numberSignCheck tells a number such as #1001 from a comment: every row must have the sign, or none.
-type numberSignCheck struct {
-	// signLine and plainLine are the first lines with and without the sign, or 0.
-	signLine, plainLine int
-	// first is the value on signLine.
-	first string
-}
-
-func (c *numberSignCheck) addValue(value string, line int) {
-	if lint.IsOrderNumber(value) {
-		c.signLine, c.first = cmp.Or(c.signLine, line), cmp.Or(c.first, value)
-	} else {
-		c.plainLine = cmp.Or(c.plainLine, line)
-	}
-}
-
-func (c *numberSignCheck) getError(options *ReadOptions) error {
-	if c.signLine == 0 || c.plainLine == 0 {
-		return nil
-	}
-	err := fmt.Errorf(`line %d: %.40q starts with "#", unlike line %d, so it looks like a comment; delete the row if it is not to be paid`, c.signLine, c.first, c.plainLine)
-	return options.ApplyAcceptedValues(err, c.first)
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 
@@ -46,7 +45,7 @@ func (c *profileColumn) permitsValue(value string) bool {
 		return true
 	}
 	value = cleanText(value)
-	return !lint.IsMinorUnitCode(value) && slices.ContainsFunc(c.permittedValues, func(permitted string) bool { return strings.EqualFold(permitted, value) })
+	return !lint.IsMinorUnitCode(value) && slices.ContainsFunc(c.permittedValues, func(permitted string) bool { return strings.EqualFold(cleanText(permitted), value) })
 }
 
 // template is a field's text. The cell of columns[i], an index of Profile.columns, follows texts[i].
@@ -65,26 +64,12 @@ var standardProfile = func() *Profile {
 	return profile
 }()
 
-// LoadProfile reads the TOML file at path.
-func LoadProfile(path string) (*Profile, error) {
-	file, err := os.Open(path)
+// ReadProfile parses a profile in TOML.
+func ReadProfile(input io.Reader) (*Profile, error) {
+	text, err := io.ReadAll(io.LimitReader(decodeText(input), maxProfileSize+1))
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(decodeText(file), maxProfileSize+1))
-	if err != nil {
-		return nil, err
-	}
-	profile, err := ParseProfile(text)
-	if err != nil {
-		return nil, fmt.Errorf("profile %s is invalid: %w", path, err)
-	}
-	return profile, nil
-}
-
-// ParseProfile parses a profile in TOML.
-func ParseProfile(text []byte) (*Profile, error) {
 	if len(text) > maxProfileSize {
 		return nil, fmt.Errorf("it has more than %d bytes", maxProfileSize)
 	}
@@ -94,7 +79,7 @@ func ParseProfile(text []byte) (*Profile, error) {
 		Fields  map[string]string
 		Require map[string][]string
 	}
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&document)
+	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&document)
 	if position, hasPosition := errors.AsType[*toml.DecodeError](err); hasPosition {
 		line, _ := position.Position()
 		return nil, fmt.Errorf("line %d, key %q: %w; expected version, ignore = [...], strings under [fields], and lists of strings under [require]", line, strings.Join(position.Key(), "."), position)
@@ -119,17 +104,18 @@ func ParseProfile(text []byte) (*Profile, error) {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(document.Require)) {
-		errs = append(errs, profile.addRequirement(name, document.Require[name]))
+		index := profile.addColumn(name)
+		if len(document.Require[name]) == 0 || profile.columns[index].permittedValues != nil {
+			errs = append(errs, fmt.Errorf("require needs one list for %.64q, with the values that permit payment", name))
+		}
+		profile.columns[index].permittedValues = document.Require[name]
 	}
 	for _, name := range profile.ignored {
 		if profile.findColumn(name) >= 0 {
 			errs = append(errs, fmt.Errorf("ignore lists %.64q, which fields or require uses", name))
 		}
 	}
-	if err := errors.Join(errs...); err != nil {
-		return nil, err
-	}
-	return profile, profile.checkRequestID()
+	return profile, errors.Join(append(errs, profile.checkRequestID())...)
 }
 
 // findColumn returns the index in p.columns, or -1.
@@ -165,11 +151,9 @@ func (p *Profile) addField(f field, text string) error {
 		}
 	}
 	switch {
-	case f == fieldRequestID:
-		return nil
 	case f == fieldAmount && len(t.columns) > 0 && !t.isOneColumn():
 		return fmt.Errorf("%.80q joins a column with other text, which could change its value; expected one column", text)
-	case len(t.columns) == 0:
+	case len(t.columns) == 0 && f != fieldRequestID:
 		_, err := parseValue(f, text)
 		return err
 	}
@@ -178,17 +162,6 @@ func (p *Profile) addField(f field, text string) error {
 
 func (t *template) isOneColumn() bool {
 	return len(t.columns) == 1 && t.texts[0] == "" && t.texts[1] == ""
-}
-
-func (p *Profile) addRequirement(name string, values []string) error {
-	column := &p.columns[p.addColumn(name)]
-	if len(values) == 0 || column.permittedValues != nil {
-		return fmt.Errorf("require needs one list for %.64q, with the values that permit payment", name)
-	}
-	for _, value := range values {
-		column.permittedValues = append(column.permittedValues, cleanText(value))
-	}
-	return nil
 }
 
 // checkRequestID refuses an ID that is made up of the payment itself. It would change when a payee or an

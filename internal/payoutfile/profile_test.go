@@ -34,7 +34,7 @@ Status = ["Not Paid", "Awaiting Payment"]
 )
 
 func readWithProfile(t *testing.T, profile, text string) ([]string, error) {
-	messages, _, err := readForSigning(t, text, ReadOptions{Profile: assert.RequireValue(ParseProfile([]byte(profile)))})
+	messages, _, err := readForSigning(t, text, ReadOptions{Profile: assert.RequireValue(ReadProfile(strings.NewReader(profile)))})
 	return messages, err
 }
 
@@ -67,7 +67,7 @@ func TestFileThatContradictsItsProfileIsRefused(t *testing.T) {
 	for expected, texts := range map[string][]string{
 		`does not mention the columns "Hold"`: {edit("E-mail", "Hold"), strings.Replace(exportObject, "phone", "Hold", 1)},
 		`lacks the columns "Status"`:          {edit("Status", "Phone")},
-		`no row has the members "Status"`:     {strings.Replace(exportObject, "status", "e-mail", 1)},
+		`the file lacks the columns "Status"`: {strings.Replace(exportObject, "status", "e-mail", 1)},
 		"but the profile requires one of":     {edit("Not Paid", "Paid"), edit("Not Paid", "")},
 		"Gross in columns 6 and 9":            {edit("E-mail", "gross")},
 		"(request_id): value is empty":        {edit("7001", "")},
@@ -94,7 +94,7 @@ func TestFileThatContradictsItsProfileIsRefused(t *testing.T) {
 	assert.CheckErrorText(t, err, "but the profile requires")
 	_, err = readWithProfile(t, strings.Replace(exportProfile, "{Sort code} ", "", 1)+`"Sort code" = ["20-00-00"]`, exportHeader+exportRow)
 	assert.CheckErrorText(t, err, "means nothing without it")
-	_, _, err = readForSigning(t, exportObject, ReadOptions{Profile: assert.RequireValue(ParseProfile([]byte(exportProfile))), DecimalSeparator: DecimalComma})
+	_, _, err = readForSigning(t, exportObject, ReadOptions{Profile: assert.RequireValue(ReadProfile(strings.NewReader(exportProfile))), DecimalSeparator: DecimalComma})
 	assert.CheckErrorText(t, err, "is not a JSON string")
 }
 
@@ -118,7 +118,7 @@ func TestInvalidProfileIsRefusedWithItsCause(t *testing.T) {
 		{`["Not Paid", "Awaiting Payment"]`, "[]", "the values that permit payment"},
 		{"[require]", strings.Repeat("#", maxProfileSize), "more than 65536 bytes"},
 	} {
-		_, err := ParseProfile([]byte(strings.Replace(exportProfile, test[0], test[1], 1)))
+		_, err := ReadProfile(strings.NewReader(strings.Replace(exportProfile, test[0], test[1], 1)))
 		assert.CheckErrorText(t, err, test[2])
 	}
 }
@@ -140,7 +140,7 @@ func TestDraftNeedsTheUsersDecisionsAndThenReadsTheFile(t *testing.T) {
 		{`request_id = ""`, `request_id = "{Bill no}"`}, {`"Bill no" = []`, ""}, {`key_id = ""`, `key_id = "k"`}, {`currency = ""`, `currency = "GBP"`},
 		{`"Status" = []`, `"Status" = ["Not Paid"]`}, {`"amountCurrency" = []`, `"amountCurrency" = ["source"]`}, {`"Kód" = []`, `"Kód" = ["0800"]`},
 	} {
-		if _, err := ParseProfile([]byte(draft)); err == nil || !strings.Contains(draft, decision[0]) {
+		if _, err := ReadProfile(strings.NewReader(draft)); err == nil || !strings.Contains(draft, decision[0]) {
 			t.Fatalf("the draft loads or lacks %s:\n%s", decision[0], draft)
 		}
 		draft = strings.Replace(draft, decision[0], decision[1], 1)
@@ -171,7 +171,7 @@ func FuzzReadWithProfile(f *testing.F) {
 				assert.RequireNoError(t, toml.Unmarshal([]byte(err.Error()[start:]), new(struct{})))
 			}
 		}
-		profile, err := ParseProfile([]byte(profileText))
+		profile, err := ReadProfile(strings.NewReader(profileText))
 		if err != nil {
 			return
 		}

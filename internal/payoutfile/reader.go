@@ -23,9 +23,7 @@ const acceptedFormats = "expected CSV with the header request_id,key_id,amount,c
 	"or JSON Lines with one object a line, in UTF-8 or in UTF-16 with a byte-order mark"
 
 // otherFormats names the formats that users mistake for a payout file, by their start.
-var otherFormats = []struct {
-	pattern, name string
-}{
+var otherFormats = []struct{ pattern, name string }{
 	{`^PK\x03\x04`, "a workbook or another ZIP archive"},
 	{`^%PDF`, "a PDF document"},
 	{`\x00`, "binary, such as a workbook, or is UTF-16 without a byte-order mark"},
@@ -38,44 +36,30 @@ var otherFormats = []struct {
 	{`^\{[ \t\r]*\n`, "JSON with an object on several lines"},
 }
 
-// checkFormat returns an error if start, the beginning of a file, is of another format.
-func checkFormat(start []byte) error {
-	for _, format := range otherFormats {
-		if regexp.MustCompile(format.pattern).Match(start) {
-			return fmt.Errorf("file is %s; %s", format.name, acceptedFormats)
-		}
-	}
-	return nil
-}
-
-// rowReader reads the rows of one format.
-type rowReader interface {
-	// readRow returns the next row that is not empty, or io.EOF. Reading can
-	// continue after a *RowError, and after no other error.
-	readRow() (row, error)
-}
-
 func decodeText(input io.Reader) io.Reader {
 	return transform.NewReader(input, unicode.BOMOverride(transform.Nop))
 }
 
-// newRowReader reads JSON Lines if the text starts with "{", and CSV otherwise. It fills in l.
-func newRowReader(input io.Reader, l *layout) (rowReader, error) {
+// newRowReader reads JSON Lines if the text starts with "{", and CSV otherwise. It fills in l. readRow returns the next
+// row that is not empty, or io.EOF. Reading can continue after a *RowError, and after no other error.
+func newRowReader(input io.Reader, l *layout) (readRow func() (row, error), err error) {
 	text := bufio.NewReaderSize(decodeText(input), MaxRowSize)
 	start, err := text.Peek(formatProbeSize)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
 	start = bytes.TrimFunc(start, isPadding)
-	if err := checkFormat(start); err != nil {
-		return nil, err
+	for _, format := range otherFormats {
+		if regexp.MustCompile(format.pattern).Match(start) {
+			return nil, fmt.Errorf("file is %s; %s", format.name, acceptedFormats)
+		}
 	}
 	isEmpty := len(start) == 0 && err != nil
 	if bytes.HasPrefix(start, []byte("{")) || isEmpty && l.options.hashesMessages {
-		l.isStandard = true
-		return &jsonReader{layout: l, text: text, columnsByName: map[string]*column{}}, nil
+		return (&jsonReader{layout: l, text: text, columnsByName: map[string]*column{}}).readRow, nil
 	}
-	return newCSVReader(l, text)
+	reader := &csvReader{layout: l, text: text}
+	return reader.readRow, reader.readHeader()
 }
 
 // ReadLine returns the line with the given number, which is valid until the next

@@ -21,11 +21,11 @@ const header = "request_id,key_id,amount,currency,beneficiary,reference\n"
 
 // readWithOptions reads text as a file of expected payouts, whose objections do not count.
 func readWithOptions(t *testing.T, text string, options ReadOptions) (messages []string, summary *Summary, err error) {
-	rows := newSpoolWithStorage(&memoryStorage{})
+	rows := newSpool(&memoryStorage{})
 	if summary, err = validateRows(t.Context(), strings.NewReader(text), options, rows); err != nil {
 		return nil, nil, err
 	}
-	for row, err := range rows.readRows() {
+	for row, err := range rows.ReadRows() {
 		messages = append(messages, string(assert.RequireValue(row, err).Message))
 	}
 	return messages, summary, nil
@@ -158,7 +158,7 @@ func TestInvalidFileIsRefusedWithPositionAndCause(t *testing.T) {
 	const object = `{"request_id":"p-1","key_id":"k","currency":"EUR","beneficiary":"A","reference":""`
 	for expected, text := range map[string]string{
 		"none of the first 50 lines is a header":                            "a,b",
-		`line 1: header lacks the columns "key_id"`:                         "request_id,amount,currency,beneficiary,reference\n",
+		`file lacks the columns "key_id"`:                                   "request_id,amount,currency,beneficiary,reference\n",
 		"amount in columns 1 and 4":                                         "Amount," + header,
 		"line 1 may be a payout":                                            valid + header + valid,
 		`line 5, column 3 (amount): "1,234" is amb`:                         "Title\n\n" + header + "\np-1,k,\"1,234\",EUR,A,\n",
@@ -174,7 +174,7 @@ func TestInvalidFileIsRefusedWithPositionAndCause(t *testing.T) {
 		"line 2: message would have":                                        header + "p,k,1,EUR,A," + strings.Repeat("r", client.MaxMessageSize),
 		"line 2: row is longer than":                                        header + "p,k,1,EUR,\"A,\n" + strings.Repeat(valid, MaxRowSize/10),
 		"line 1 is longer than":                                             strings.Repeat("x", MaxRowSize+1),
-		"makes an earlier amount of the form 1.234 ambiguous":               header + "p,k,1.500,KWD,A,\nq,k,\"2,5\",EUR,A,\n",
+		"amounts of the form 1.234 ambiguous":                               header + "p,k,1.500,KWD,A,\nq,k,\"2,5\",EUR,A,\n",
 		"line 1, field amount: field is missing":                            object + "}\n" + object + `,"amount":"1"}`,
 		"line 1, field amount: field occurs twice":                          object + `,"amount":"1","Amount":"2"}`,
 		"line 1, field amount: value is not a JSON string":                  object + `,"amount":1.5}`,
@@ -208,11 +208,11 @@ func TestSummaryCountsRepeatedPayoutOnce(t *testing.T) {
 }
 
 func TestSpoolDistinguishesIDsWithEqualHash(t *testing.T) {
-	rows := assert.RequireValue(newSpool(t.TempDir()))
+	rows := newSpool(&memoryStorage{})
 	defer rows.file.Close()
 	assert.RequireValue(rows.addRow(Row{Line: 1, Request: client.Request{RequestID: "a"}}))
 	rows.offsets[maphash.String(rows.seed, "b")] = 0
-	if earlier := assert.RequireValue(rows.addRow(Row{Line: 2, Request: client.Request{RequestID: "b"}})); earlier != nil || assert.RequireValue((&File{rows: rows}).FindRow("b")).Line != 2 {
+	if earlier := assert.RequireValue(rows.addRow(Row{Line: 2, Request: client.Request{RequestID: "b"}})); earlier != nil || assert.RequireValue((&File{spool: rows}).FindRow("b")).Line != 2 {
 		t.Fatalf("ID b was confused with %+v", earlier)
 	}
 }

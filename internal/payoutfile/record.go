@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"unicode"
 )
 
 var errQuote = errors.New(`extraneous or missing " in a quoted field; enclose the field in quotes and double each quote in it`)
@@ -14,7 +13,11 @@ var errQuote = errors.New(`extraneous or missing " in a quoted field; enclose th
 type recordCell struct {
 	text                   string
 	isQuoted, followsSpace bool
+	// hasHiddenPadding means that an invisible character other than white space precedes the opening quote.
+	hasHiddenPadding bool
 }
+
+func (c recordCell) lacksSpace() bool { return !c.followsSpace && !c.isQuoted }
 
 // splitRecord splits the CSV record that starts with line, and calls readNextLine
 // while a quoted field is open. After errQuote it returns the preceding cells.
@@ -34,6 +37,7 @@ func splitRecord(line string, separator rune, readNextLine func() (string, error
 			continue
 		}
 		var cell strings.Builder
+		hasHiddenPadding := strings.TrimSpace(line[:len(line)-len(rest)]) != `"`
 		for isOpen := true; isOpen; {
 			text, after, hasQuote := strings.Cut(rest, `"`)
 			cell.WriteString(text)
@@ -58,26 +62,7 @@ func splitRecord(line string, separator rune, readNextLine func() (string, error
 		if !hasCell && line != "" {
 			return cells, errQuote
 		}
-		cells = append(cells, recordCell{text: cell.String(), isQuoted: true})
+		cells = append(cells, recordCell{text: cell.String(), isQuoted: true, hasHiddenPadding: hasHiddenPadding})
 	}
 	return cells, nil
-}
-
-// hasPaddedQuote reports whether line has value in quotes, after an invisible character other than white space.
-func hasPaddedQuote(line, value string) bool {
-	for {
-		before, after, isFound := strings.Cut(line, `"`+value+`"`)
-		if !isFound || strings.TrimRightFunc(before, isPadding) != strings.TrimRightFunc(before, unicode.IsSpace) {
-			return isFound
-		}
-		line = after
-	}
-}
-
-// splitAtEverySeparator ignores quotes, so it also splits an invalid record.
-func splitAtEverySeparator(line string, separator rune) (cells []recordCell) {
-	for text := range strings.SplitSeq(line, string(separator)) {
-		cells = append(cells, recordCell{text: text})
-	}
-	return cells
 }

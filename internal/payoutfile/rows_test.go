@@ -206,8 +206,8 @@ func TestTwoSpellingsOfAUUIDAreRefusedButStayReadable(t *testing.T) {
 		text := formatRequestID(uuid) + other + ",k,2,EUR,B,\n" + other + ",k,2,EUR,B,\n"
 		_, _, err := readForSigning(t, text, ReadOptions{AcceptedValues: []string{uuid, other}})
 		assert.CheckErrorText(t, err, "lines 2 and 3 have one UUID in two spellings")
-		file := &File{rows: newSpoolWithStorage(&memoryStorage{})}
-		summary := assert.RequireValue(validateRows(t.Context(), strings.NewReader(text), ReadOptions{}, file.rows))
+		file := &File{spool: newSpool(&memoryStorage{})}
+		summary := assert.RequireValue(validateRows(t.Context(), strings.NewReader(text), ReadOptions{}, file.spool))
 		if row := assert.RequireValue(file.FindRow(other)); row.Line != 3 || summary.RepeatedRowCount != 1 || assert.RequireValue(file.FindRow("{"+strings.ToUpper(uuid)+"}")) != nil {
 			t.Errorf("%s is found on line %d with %d repeated rows, expected line 3, one such row, and no row for a third spelling", other, row.Line, summary.RepeatedRowCount)
 		}

@@ -4,12 +4,10 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/maphash"
 	"io"
 	"iter"
-	"os"
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/receipt"
@@ -49,19 +47,7 @@ type spool struct {
 	laterSpellings map[string]int64
 }
 
-// newSpool creates the file in directory or, if that is empty, in os.TempDir.
-func newSpool(directory string) (*spool, error) {
-	file, err := os.CreateTemp(directory, ".custody-rows-*")
-	if err != nil {
-		return nil, fmt.Errorf("create temporary file: %w", err)
-	}
-	if err := os.Remove(file.Name()); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return newSpoolWithStorage(file), nil
-}
-
-func newSpoolWithStorage(file spoolStorage) *spool {
+func newSpool(file spoolStorage) *spool {
 	return &spool{file: file, writer: bufio.NewWriterSize(file, 256<<10), seed: maphash.MakeSeed(), offsets: map[uint64]int64{}, laterSpellings: map[string]int64{}}
 }
 
@@ -78,6 +64,9 @@ func (m *memoryStorage) ReadAt(target []byte, offset int64) (int, error) {
 }
 
 func (*memoryStorage) Close() error { return nil }
+
+// Close releases the temporary file.
+func (s *spool) Close() { _ = s.file.Close() }
 
 // addRow appends a row, and returns the first earlier row with its request ID. Failing
 // that, it returns the first with another spelling of that ID, or nil.
@@ -122,8 +111,8 @@ func (s *spool) findSlot(requestID string) (*Row, uint64, error) {
 	}
 }
 
-// readRows yields all rows in input order, or ends with an error.
-func (s *spool) readRows() iter.Seq2[Row, error] {
+// ReadRows yields all rows in input order, or ends with an error.
+func (s *spool) ReadRows() iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
 		if err := s.writer.Flush(); err != nil {
 			yield(Row{}, err)

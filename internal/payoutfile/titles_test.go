@@ -61,7 +61,7 @@ func TestAcceptedTitleIsNotCompared(t *testing.T) {
 	assert.CheckErrorText(t, err, `--accept-value="Cents & Sense Ltd"`)
 	titles := []string{"Dollar Stores Inc", "Cents & Sense Ltd"}
 	_, summary, err := readForSigning(t, text, ReadOptions{AcceptedValues: titles})
-	if err != nil || !slices.Equal(summary.Titles, titles) || !strings.Contains(summary.String(), `"Dollar Stores Inc"`) {
+	if err != nil || !slices.Equal(summary.layout.titles, titles) || !strings.Contains(summary.String(), `"Dollar Stores Inc"`) {
 		t.Errorf("summary is %v and the error is %v, expected the titles %q", summary, err, titles)
 	}
 }

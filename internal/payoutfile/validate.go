@@ -19,17 +19,19 @@ const MaxRows = 5_000_000
 // validator checks the rows of one file and copies them to a spool.
 type validator struct {
 	*layout
-	amounts  amountParser
 	rows     *spool
 	summary  Summary
 	problems RowErrors
 
+	// usedPointDefault and hasDecimalComma are those of any row's amountParser.
+	usedPointDefault, hasDecimalComma bool
+
 	objections, splitObjections RowErrors
 	// hasSingleReading means that a row proves that the file's writer ends each line with a separator.
-	hasSingleReading atomic.Bool
 	// needsDraft means that a profile is the remedy for an objection.
-	needsDraft                     atomic.Bool
-	requestIDSigns, firstCellSigns numberSignCheck
+	hasSingleReading, needsDraft atomic.Bool
+	// firstRow is the first valid one.
+	firstRow *checkedRow
 	// previousBank is the executing_bank of the previous valid row.
 	previousBank string
 }
@@ -37,18 +39,15 @@ type validator struct {
 // validateRows also returns a summary with an error that concerns only single rows or the control totals.
 func validateRows(ctx context.Context, input io.Reader, options ReadOptions, rows *spool) (*Summary, error) {
 	v := validator{layout: &layout{options: &options, profile: cmp.Or(options.Profile, standardProfile)}, rows: rows}
-	reader, err := newRowReader(input, v.layout)
-	if err != nil {
-		return nil, err
-	}
-	v.amounts = amountParser{separator: options.DecimalSeparator, isPointDefault: v.isStandard}
-	tasks, newAmounts := parallel.NewOrdered(v.addRows), v.amounts
+	v.summary = Summary{layout: v.layout, totals: map[string]*total{}, conflictLines: map[string]int{}}
+	readRow, err := newRowReader(input, v.layout)
+	tasks := parallel.NewOrdered(v.addRows)
 	for err == nil {
 		var chunk []checkedRow
-		chunk, err = readChunk(reader)
+		chunk, err = readChunk(readRow)
 		err = cmp.Or(tasks.StartTask(func() []checkedRow {
 			for i := range chunk {
-				v.checkRow(&chunk[i], newAmounts)
+				v.checkRow(&chunk[i])
 			}
 			return chunk
 		}), ctx.Err(), err)
@@ -60,31 +59,18 @@ func validateRows(ctx context.Context, input io.Reader, options ReadOptions, row
 		return nil, v.addDraft(err)
 	}
 	excludesRows, columnObjections := v.findColumnObjections()
-	if excludesRows {
-		return nil, v.addDraft(errors.Join(columnObjections, v.problems.GetError()))
-	}
-	v.summary.Objections = errors.Join(columnObjections, v.findFileObjections())
-	if err = v.problems.GetError(); err == nil && v.summary.RowCount == 0 && options.IsSigning {
-		return nil, errors.New("file has no payout rows")
-	} else if err == nil {
-		err = options.checkControlTotals(&v.summary)
-	}
-	if err != nil && options.IsSigning {
-		err = errors.Join(err, v.summary.Objections)
-	}
+	objections := errors.Join(columnObjections, v.findFileObjections())
 	if columnObjections != nil || v.needsDraft.Load() {
-		v.summary.Objections = v.addDraft(v.summary.Objections)
-		if err != nil && options.IsSigning {
-			err = v.addDraft(err)
-		}
+		objections = v.addDraft(objections)
 	}
-	v.summary.Titles, v.summary.paddedRequestIDs = v.titles, v.paddedRequestIDs
-	for _, c := range v.columns {
-		if len(v.profile.listFields(c.index)) == 0 {
-			v.summary.UnsignedColumns = append(v.summary.UnsignedColumns, c.name)
-		}
+	switch err = v.problems.GetError(); {
+	case excludesRows, err != nil && options.IsSigning:
+		return nil, errors.Join(err, objections)
+	case v.summary.RowCount == 0 && options.IsSigning:
+		return nil, errors.New("file has no payout rows")
 	}
-	return &v.summary, err
+	v.summary.Objections = objections
+	return &v.summary, cmp.Or(err, options.checkControlTotals(&v.summary))
 }
 
 // addRows returns an error only if validation cannot continue.
@@ -94,17 +80,14 @@ func (v *validator) addRows(chunk []checkedRow) error {
 		if v.summary.RowCount++; v.summary.RowCount > MaxRows {
 			return fmt.Errorf("file has more than %d rows; split it", MaxRows)
 		}
-		if (r.amounts.usedPointDefault || r.amounts.hasDecimalComma) && r.amounts != v.amounts {
-			v.checkRow(r, v.amounts)
-			v.amounts = r.amounts
+		v.usedPointDefault, v.hasDecimalComma = v.usedPointDefault || r.amounts.usedPointDefault, v.hasDecimalComma || r.amounts.hasDecimalComma
+		if v.usedPointDefault && v.hasDecimalComma && (r.amounts.usedPointDefault || r.amounts.hasDecimalComma) {
+			r.problems = append(r.problems, v.newFieldError(&r.row, fieldAmount, errors.New("a decimal comma makes the file's amounts of the form 1.234 ambiguous; use one decimal separator")))
 		}
 		v.addSamples(r)
-		if r.message != nil {
+		if r.problems == nil {
 			if err := v.addPayout(r); err != nil {
 				return err
-			}
-			if r.problems != nil {
-				v.summary.invalidLines = append(v.summary.invalidLines, r.line)
 			}
 		}
 		for _, problem := range r.problems {
@@ -129,7 +112,7 @@ func (v *validator) addPayout(r *checkedRow) error {
 			}
 		}
 	case !earlier.HasContent(request.KeyID, request.Message):
-		v.summary.conflictingLines = append(v.summary.conflictingLines, earlier.Line)
+		v.summary.conflictLines[request.RequestID] = earlier.Line
 		r.problems = append(r.problems, v.newFieldError(&r.row, fieldRequestID, fmt.Errorf("%q is also on line %d, with different content", request.RequestID, earlier.Line)))
 	default:
 		v.summary.RepeatedRowCount++

@@ -51,24 +51,21 @@ func getNarrowSymbol(code string) string {
 	return fmt.Sprint(textcurrency.NarrowSymbol(unit))
 }
 
-// Mention is a currency's code, symbol or name in a title. It holds the codes and symbols
-// that it may stand for, separated by spaces.
-type Mention string
-
-// FindMentions returns every currency that title mentions, whatever it says about it.
-func FindMentions(title string) (mentions []Mention) {
+// FindMentions returns every currency that title mentions, whatever it says about it. A mention
+// is the codes and symbols that it may stand for, separated by spaces.
+func FindMentions(title string) (mentions []string) {
 	previous := ""
 	for _, token := range tokenSyntax().FindAllString(norm.NFKC.String(title), -1) {
 		name := strings.TrimSuffix(strings.ToLower(token), "s")
 		switch code := strings.ToUpper(token); {
 		case symbolSyntax().MatchString(token):
-			mentions = append(mentions, Mention(token))
+			mentions = append(mentions, token)
 		case currency.IsValid(code) && !slices.Contains(commonWords, token):
-			mentions = append(mentions, Mention(code))
+			mentions = append(mentions, code)
 		case marksByName[previous+" "+name] != "":
-			mentions = append(mentions, Mention(marksByName[previous+" "+name]))
+			mentions = append(mentions, marksByName[previous+" "+name])
 		case marksByName[name] != "":
-			mentions = append(mentions, Mention(marksByName[name]))
+			mentions = append(mentions, marksByName[name])
 		}
 		previous = strings.ToLower(token)
 	}
@@ -77,8 +74,8 @@ func FindMentions(title string) (mentions []Mention) {
 }
 
 // mayStandFor also takes a symbol with the first letters of code, such as US$ or S$.
-func (m Mention) mayStandFor(code string) bool {
-	return slices.ContainsFunc(strings.Fields(string(m)), func(mark string) bool {
+func mayStandFor(mention, code string) bool {
+	return slices.ContainsFunc(strings.Fields(mention), func(mark string) bool {
 		symbol := symbolSyntax().FindString(mark)
 		letters := strings.Replace(mark, symbol, "", 1)
 		return IsCurrencyMark(mark, code) || symbol != "" && strings.HasPrefix(code, letters) && (letters == code || strings.Contains(getNarrowSymbol(code), symbol))
@@ -86,10 +83,12 @@ func (m Mention) mayStandFor(code string) bool {
 }
 
 // AreSameCurrencies reports whether mentions can be the set codes, with none to spare on either side.
-func AreSameCurrencies(mentions []Mention, codes []string) bool {
-	isMentioned := func(code string) bool {
-		return slices.ContainsFunc(mentions, func(mention Mention) bool { return mention.mayStandFor(code) })
+func AreSameCurrencies(mentions []string, codes []string) bool {
+	isUnmentioned := func(code string) bool {
+		return !slices.ContainsFunc(mentions, func(mention string) bool { return mayStandFor(mention, code) })
 	}
-	return len(mentions) >= len(codes) && !slices.ContainsFunc(codes, func(code string) bool { return !isMentioned(code) }) &&
-		!slices.ContainsFunc(mentions, func(mention Mention) bool { return !slices.ContainsFunc(codes, mention.mayStandFor) })
+	isUnused := func(mention string) bool {
+		return !slices.ContainsFunc(codes, func(code string) bool { return mayStandFor(mention, code) })
+	}
+	return len(mentions) >= len(codes) && !slices.ContainsFunc(codes, isUnmentioned) && !slices.ContainsFunc(mentions, isUnused)
 }

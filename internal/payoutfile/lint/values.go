@@ -6,8 +6,6 @@ import (
 	"strings"
 	"unicode"
 
-	"github.com/bojanz/currency"
-
 	"github.com/purlane/custody/internal/account"
 )
 
@@ -24,7 +22,7 @@ var (
 	// lineCommentSyntax is narrower, since it applies to a first cell of free text.
 	lineCommentSyntax = compileLazily(`^(#|//|--[^-]|/\*|<!--|[;%] |REM )`)
 	orderNumberSyntax = compileLazily(`^#[A-Z]*\d[\w-]*$`)
-	totalsLabelSyntax = compileLazily(`^((grand|sub)?(totals?|totale[ns]?|totaux|totaal|totalt)|sum|(end|zwischen)?summe|summ?a|somm?[ae]|gesamt[a-z]*|ergebnis|razem|toplam|trailer|footer)$`)
+	totalsLabelSyntax = compileLazily(`(?i)(^|[ (])(\pL{3}[_-]|(grand|sub)[_-]?)?(totals?|totale[ns]?|totaux|totaal|totalt|sum|(end|zwischen)?summe|summ?a|somm?[ae]|gesamt[a-z]*|ergebnis|razem|toplam|trailer|footer)([_-]\pL{3})?($|[ :(])`)
 	reformattedSyntax = compileLazily(`^\d+[.,]0*$|\d{3}\.0$|^\d{1,3}([,.' ]\d{2,3})*[,.' ]\d{3}([.,]\d+)?$|^\$ ?\d[\d,.]*$|^\d[\d,.]*%$|^\d+([.,]\d+)?[Ee][+-]\d\d?$|` +
 		`(^|[_ -])\d+\.0($|[_ -])|\d[.,]\d+[Ee]\+\d+|\b\d[Ee]\+\d\d\b|^(\d\d?-[A-Za-z]{3}(-\d\d)?|(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)-\d\d|[\d./-]+ 0?0:00(:00)?)$`)
 	// missingPartSyntax matches a marker of a missing value between the other parts of an ID.
@@ -81,20 +79,7 @@ func isRandomToken(text string) bool {
 
 // IsTotalsLabel is true for "Total", "TOTAL_EUR" and "key-0 Total", but not for "total-1" or "payout:total-wine:7".
 func IsTotalsLabel(text string) bool {
-	isLabel := totalsLabelSyntax().MatchString
-	if !strings.ContainsAny(text, " :(") {
-		return !strings.ContainsFunc(text, unicode.IsDigit) && slices.ContainsFunc(splitParts(strings.ToLower(text)), isLabel)
-	}
-	isOtherWord := func(part string) bool {
-		return !isLabel(part) && part != "grand" && part != "sub" && !currency.IsValid(strings.ToUpper(part))
-	}
-	for word := range strings.FieldsFuncSeq(strings.ToLower(text), func(r rune) bool { return r == ' ' || r == '(' }) {
-		word, _, _ = strings.Cut(word, ":")
-		if parts := splitParts(word); slices.ContainsFunc(parts, isLabel) && !slices.ContainsFunc(parts, isOtherWord) {
-			return true
-		}
-	}
-	return false
+	return (strings.ContainsAny(text, " :(") || !strings.ContainsFunc(text, unicode.IsDigit)) && totalsLabelSyntax().MatchString(text)
 }
 
 // IsOrderNumber is true for the numbers that shops give their orders, such as #1001.

@@ -60,26 +60,20 @@ func (o *ReadOptions) checkControlTotals(summary *Summary) error {
 	if count := summary.RowCount - summary.RepeatedRowCount; o.ExpectedCount != nil && count != *o.ExpectedCount {
 		errs = append(errs, fmt.Errorf("file has %d distinct payouts, but --expect-count is %d", count, *o.ExpectedCount))
 	}
-	isStated := map[receipt.Currency]bool{}
+	unstated := summary.listCurrencies()
 	for _, text := range o.ExpectedTotals {
 		match := controlTotalSyntax.FindStringSubmatch(strings.ToUpper(text))
 		if match == nil {
 			return fmt.Errorf("--expect-total is %q, expected a currency and an amount without grouping, such as EUR=1250.00", text)
 		}
-		currency, actual := receipt.Currency([]byte(match[1])), "0"
-		if index, found := summary.findTotal(currency); found {
-			actual = currency.FormatSum(summary.Totals[index].MinorUnits)
+		actual, _ := new(big.Rat).SetString(summary.formatSum(match[1]))
+		if expected, _ := new(big.Rat).SetString(match[2]); actual.Cmp(expected) != 0 {
+			errs = append(errs, fmt.Errorf("payouts in %s add up to %s, but --expect-total is %s", match[1], summary.formatSum(match[1]), match[2]))
 		}
-		actualValue, _ := new(big.Rat).SetString(actual)
-		if expectedValue, _ := new(big.Rat).SetString(match[2]); actualValue.Cmp(expectedValue) != 0 {
-			errs = append(errs, fmt.Errorf("payouts in %s add up to %s, but --expect-total is %s", currency, actual, match[2]))
-		}
-		isStated[currency] = true
+		unstated = slices.DeleteFunc(unstated, func(code string) bool { return code == match[1] })
 	}
-	for _, total := range summary.Totals {
-		if len(isStated) > 0 && !isStated[total.Currency] {
-			errs = append(errs, fmt.Errorf("file has %d payouts in %s, for which there is no --expect-total", total.Count, total.Currency))
-		}
+	if len(o.ExpectedTotals) > 0 && len(unstated) > 0 {
+		errs = append(errs, fmt.Errorf("file has payouts in %s, for which there is no --expect-total", strings.Join(unstated, " and ")))
 	}
 	return errors.Join(errs...)
 }
