@@ -12,15 +12,31 @@ func MarshalRulesEntry(timestampMS uint64, blockVersion uint8) []byte {
 	return append(newEntry(receipt.TypeRules, timestampMS), blockVersion)
 }
 
+// CheckKnownRules returns an error that wraps a *protocol.UnknownRulesError if entry starts rules
+// that this program lacks. It is for readers that do not apply every proposal to a Ledger.
+func CheckKnownRules(entry []byte) error {
+	if len(entry) <= receipt.EntryHeaderSize || entry[0] != receipt.TypeRules {
+		return nil
+	}
+	return checkKnownVersion(entry[receipt.EntryHeaderSize])
+}
+
+func checkKnownVersion(blockVersion uint8) error {
+	if blockVersion > protocol.MaxBlockVersion {
+		return fmt.Errorf("the log starts %w", &protocol.UnknownRulesError{BlockVersion: blockVersion})
+	}
+	return nil
+}
+
 // GetRulesVersion returns the block version of the last rules entry, or 0 before the first.
 func (l *Ledger) GetRulesVersion() uint8 { return l.rulesVersion }
 
 // StartRules applies a rules entry with blockVersion.
 func (l *Ledger) StartRules(blockVersion uint8) error {
-	switch {
-	case blockVersion > protocol.MaxBlockVersion:
-		return fmt.Errorf("the log starts %w", &protocol.UnknownRulesError{BlockVersion: blockVersion})
-	case blockVersion < protocol.BlockVersion3 || blockVersion <= l.rulesVersion:
+	if err := checkKnownVersion(blockVersion); err != nil {
+		return err
+	}
+	if blockVersion < protocol.BlockVersion3 || blockVersion <= l.rulesVersion {
 		return fmt.Errorf("rules entry has block version %d, expected one above %d", blockVersion, max(l.rulesVersion, protocol.BlockVersion2))
 	}
 	if l.rulesVersion < protocol.BlockVersion4 && blockVersion >= protocol.BlockVersion4 {

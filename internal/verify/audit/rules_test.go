@@ -41,4 +41,7 @@ func TestReadersRequireTheApprovalsOfNewRules(t *testing.T) {
 	requireSuccess()
 	log.AddEntries(governance.MarshalRulesEntry(logtest.TimestampMS, protocol.MaxBlockVersion+1))
 	requireErrors("upgrade it")
+	// A monitor reads the proposals without a ledger.
+	visit := func(*logclient.LoggedProposal) error { return nil }
+	assert.CheckErrorText(t, cluster.NewClient(logclient.Options{}).VisitProposals(t.Context(), log.Publish().Checkpoint, 0, visit), "upgrade it")
 }

@@ -66,12 +66,17 @@ func (c *Client) VisitGovernanceEntries(ctx context.Context, checkpoint receipt.
 }
 
 // fetchWithFragments returns the entry at index, after the proposal fragments that precede it.
-// It reads no tiles, whose budget audits can use up.
+// It reads no tiles, whose budget audits can use up. It fails at rules that this program lacks.
 func (c *Client) fetchWithFragments(ctx context.Context, checkpoint receipt.Checkpoint, index uint64) (entries [][]byte, err error) {
 	for offset := range index + 1 {
 		entry, err := c.fetchEntry(ctx, checkpoint, index-offset)
 		if err != nil {
 			return nil, err
+		}
+		if offset == 0 {
+			if err := governance.CheckKnownRules(entry); err != nil {
+				return nil, err
+			}
 		}
 		if offset > 0 && (len(entry) <= receipt.EntryHeaderSize || entry[0] != receipt.TypeProposal) {
 			break
