@@ -34,6 +34,9 @@ type benchCommand struct {
 	GatewayURL string `name:"gateway" help:"Gateway URL; implies --via gateway. Default: the configured listen address." placeholder:"URL"`
 	Frames     bool   `help:"Send single calls to an https gateway as HTTP/2 frames, without net/http, to overload it with less CPU; implies --via gateway."`
 
+	Clients    int `help:"SDK clients in this process, which start together and share the rate." default:"1"`
+	Submitters int `help:"Divide the clients among this many new submitters of the dev cluster, instead of using the gateway's. Each may have 32 clients. Needs --dir." placeholder:"COUNT"`
+
 	Rate        float64       `help:"Requests per second." default:"12000"`
 	Duration    time.Duration `help:"Length of the schedule." default:"10s"`
 	Batch       int           `help:"Requests per call." default:"1"`
@@ -61,6 +64,9 @@ func (c *benchCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	if c.GatewayURL != "" || c.Frames {
 		c.Via = "gateway"
+	}
+	if err := c.checkClientFlags(); err != nil {
+		return err
 	}
 	options := loadgen.Options{
 		Rate: c.Rate, Duration: c.Duration, BatchSize: c.Batch, MeanMessageSize: c.MessageSize, SendsPayouts: c.Payouts,
@@ -93,12 +99,19 @@ func (c *benchCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		target := gatewayclient.New(c.getGatewayURL(configuration), configuration.Token)
 		defer target.Close()
 		options.Target = target
+		if err := loadgen.CheckTarget(ctx, target); err != nil {
+			return err
+		}
 	} else {
 		clientConfig := gateway.NewClientConfig(configuration)
-		clientConfig.Logger, clientConfig.BurstSize = logger, max(c.Batch, int(c.Rate/4))
+		clientConfig.Logger = logger
+		clientConfigs, err := c.listClientConfigs(ctx, clientConfig, manifest)
+		if err != nil {
+			return err
+		}
 		registry := prometheus.NewRegistry()
-		clientConfig.Metrics, options.SDKMetrics = registry, registry
-		target, err := client.New(clientConfig)
+		options.SDKMetrics = registry
+		target, err := loadgen.StartClients(ctx, clientConfigs, c.Clients, registry)
 		if err != nil {
 			return err
 		}
@@ -116,14 +129,37 @@ func (c *benchCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		defer target.Close()
 		options.AsyncTarget = target
 	}
-	if err := loadgen.CheckTarget(ctx, options.Target); err != nil {
-		return err
-	}
 	report, err := loadgen.Run(ctx, options)
 	if err != nil {
 		return err
 	}
 	return c.printReport(report)
+}
+
+func (c *benchCommand) checkClientFlags() error {
+	switch {
+	case c.Clients < 1 || c.Submitters < 0 || c.Submitters > c.Clients:
+		return fmt.Errorf("--clients is %d and --submitters is %d, expected at least one client, and one for each submitter", c.Clients, c.Submitters)
+	case c.Via == "gateway" && (c.Clients > 1 || c.Submitters > 0):
+		return errors.New("--clients and --submitters need --via sdk")
+	case c.Submitters > 0 && c.Dir == "":
+		return errors.New("--submitters needs --dir, whose operators' keys register them")
+	}
+	return nil
+}
+
+// listClientConfigs returns one configuration for each submitter. manifest is nil only without --submitters.
+func (c *benchCommand) listClientConfigs(ctx context.Context, base client.Config, manifest *devnet.Manifest) (configs []client.Config, err error) {
+	base.BurstSize = max(c.Batch, int(c.Rate/4)/c.Clients)
+	if c.Submitters == 0 {
+		return []client.Config{base}, nil
+	}
+	submitters, err := manifest.AddSubmitters(ctx, c.Submitters)
+	for _, submitter := range submitters {
+		base.SubmitterID, base.SubmitterKey = submitter.ID, submitter.Key
+		configs = append(configs, base)
+	}
+	return configs, err
 }
 
 func (c *benchCommand) getGatewayURL(configuration *config.Gateway) string {

@@ -92,7 +92,7 @@ type waitQueue struct {
 // It reads no clock, and is not safe for concurrent use.
 type admission struct {
 	maxWait time.Duration
-	// grant is zero unless five parties are ready. No call is admitted without them.
+	// grant.Limit is 0 unless five parties are ready. No call is admitted without them.
 	grant credit.Grant
 	// isRecovering is whether the quorum depends on a party that was absent a moment ago.
 	isRecovering bool

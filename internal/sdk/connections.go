@@ -94,7 +94,10 @@ func (c *connections) sendPings(now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for i := range c.parties {
-		if party := &c.parties[i]; party.conn != nil && party.pingSentAt.IsZero() {
+		party := &c.parties[i]
+		// Before the first quorum no grant spaces the pings, and hundreds of clients may be starting.
+		isEarly := c.wasResponsive.Count() < protocol.Quorum && party.roundTrip > 0 && c.getSilence(now, i) < health.RetryInterval
+		if party.conn != nil && party.pingSentAt.IsZero() && !isEarly {
 			party.pingSentAt = now
 			demand := credit.Demand{Cost: float64(c.dispatcher.demandedCost.Load()), RoundTrip: party.minRoundTrip}
 			party.conn.Send(&wire.ClientRequest{Body: &wire.ClientRequest_Ping{Ping: true}, Demand: demand.Encode()})
@@ -106,6 +109,11 @@ func (c *connections) sendPings(now time.Time) {
 
 func (c *connections) recordResponse(now time.Time, id protocol.PartyID) {
 	c.traffic[id-1].respondedAt.Store(int64(now.Sub(c.createdAt)))
+}
+
+// getSilence returns the time since the latest response of the party at index.
+func (c *connections) getSilence(now time.Time, index int) time.Duration {
+	return now.Sub(c.createdAt) - time.Duration(c.traffic[index].respondedAt.Load())
 }
 
 func (c *connections) handlePong(now time.Time, id protocol.PartyID, pong *wire.Pong) {
@@ -129,6 +137,10 @@ func (c *connections) handlePong(now time.Time, id protocol.PartyID, pong *wire.
 // reportClusterState requires the mutex.
 func (c *connections) reportClusterState() {
 	state := c.mergeStates()
+	if state.grant.Limit == 0 {
+		// The gap also spaces the pings, which continue without a quorum.
+		state.grant.EnvelopeGap = c.dispatcher.cluster.Load().grant.EnvelopeGap
+	}
 	c.dispatcher.setClusterState(state)
 	c.metrics.requestLimit.Set(state.grant.Limit)
 }
@@ -162,7 +174,7 @@ func (c *connections) classifyParties(now time.Time) partyClasses {
 		default:
 			pingAge := now.Sub(party.pingSentAt)
 			delays[i] = max(party.roundTrip, pingAge)
-			silences[i] = min(pingAge, now.Sub(c.createdAt)-time.Duration(c.traffic[i].respondedAt.Load()))
+			silences[i] = min(pingAge, c.getSilence(now, i))
 		}
 	}
 	limit := 2*health.SelectQuorumLatency(delays) + pingSlack

@@ -57,7 +57,7 @@ type release struct {
 	endedKind protocol.EnvelopeKind
 }
 
-// clusterState is what the pongs of the ready parties say together. It is zero unless there are five.
+// clusterState is what the pongs of the ready parties say together. Its grant.Limit is 0 unless there are five.
 type clusterState struct {
 	grant credit.Grant
 	// otherRequestCount is the number of open requests of all other clients.

@@ -61,6 +61,7 @@ func TestClients(t *testing.T) {
 	t.Run("PayoutCommands", func(t *testing.T) { testPayoutCommands(t, c.Manifest) })
 	for name, arguments := range map[string][]string{
 		"BenchSDK":     {"--config", c.Manifest.Gateway.ConfigFile, "--verify-all"},
+		"BenchClients": {"--dir", directory, "--clients", "6", "--submitters", "5", "--verify-all"},
 		"BenchGateway": {"--dir", directory, "--via", "gateway", "--batch", "10"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -73,7 +74,7 @@ func TestClients(t *testing.T) {
 			}
 			cluster.RequireNoError(t, json.Unmarshal([]byte(cluster.NewCommand(t, arguments...).RequireSuccess(t)), &report))
 			_, procErr := os.Stat("/proc/self/stat")
-			expectsCPU := procErr == nil && name == "BenchGateway"
+			expectsCPU := procErr == nil && name != "BenchSDK"
 			if report.RequestCount != 200 || report.VerifiedCount != report.ReceiptCount || (report.CPUMicroseconds > 0) != expectsCPU {
 				t.Fatalf("got report %+v", report)
 			}
