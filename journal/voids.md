@@ -20,3 +20,20 @@ Three holes showed up:
 
 A merchant's monitor does not require the signatures. It is upgraded before the parties, whose old version signs nothing, and it decides no payment.
 It also keeps no ledger, only each key's submitters, so a run downloads just the new proposals.
+
+## Readers that do not pay for history
+
+Each run of `custody sign`, `bank` and `reconcile` replayed every proposal to learn the voids. With 1,500 proposals in the test log, that took 9,057 requests to the public log, in each of three runs.
+
+| Option | Why not, or why |
+|---|---|
+| Cache the replayed state at the reader. | `custody sign` has no state directory, and the first run would still read everything. |
+| List only the proposals that contain a void. | Their approvals need the membership of their time, and voiding needs the submitter's earlier proposals. The cost would grow with the voids. |
+| **Three parties sign the epoch, the rules version and the voids.** | It takes 28 requests, with 2 proposals and with 1,500. |
+
+The trust is the same as before. Three equal answers include an honest one, and three parties could already hide a void by their list, or declare one with their operators.
+A party signs its present voids, since it keeps none of an earlier size. That is safe because voids only grow, and the size in the signature is one that its own tree has reached.
+A void that arrives during a run can split the answers, and the reader then asks again. It never takes their union, because one liar could then void an honest submitter in a bank's journal for ever.
+
+Banks upgrade before the parties do, so the replay remains for a cluster in which fewer than three parties sign a summary. The summary is a query of the existing route:
+an earlier party then answers at once with its list, whereas a new route's 404 would look like a size that is not yet published. Reading the whole ledger, as `governance list` and `setup check` do, still costs six requests a proposal.

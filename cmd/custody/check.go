@@ -47,11 +47,11 @@ func (c *setupCheckCommand) Run(ctx context.Context) error {
 	}
 	state, explanation, epochsErr := classifyByEpochs(ctx, policy, latest, publicKeys)
 	if state == "" {
-		current, err := logclient.FetchCurrentState(ctx, policy, time.Now().Add(-logclient.ClockTolerance), logclient.Options{})
+		ledger, err := fetchCurrentLedger(ctx, policy)
 		if err != nil {
 			return errors.Join(err, epochsErr)
 		}
-		state, explanation = current.Ledger.ClassifyKeys(publicKeys)
+		state, explanation = ledger.ClassifyKeys(publicKeys)
 	}
 	if state == "" {
 		return fmt.Errorf("the log of %s does not mention the keys of %s; keep the file, since it may belong to another cluster or to a proposal that is not submitted yet",
@@ -60,6 +60,19 @@ func (c *setupCheckCommand) Run(ctx context.Context) error {
 	fmt.Println(state)
 	fmt.Fprintf(os.Stderr, "%s: %s\n", c.SecretFile, explanation)
 	return nil
+}
+
+func fetchCurrentLedger(ctx context.Context, policy *receipt.Policy) (*governance.Ledger, error) {
+	current, err := logclient.FetchCurrentState(ctx, policy, time.Now().Add(-logclient.ClockTolerance), logclient.Options{})
+	if err != nil {
+		return nil, err
+	}
+	log, err := logclient.New(current.Policy, logclient.Options{})
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	return log.FetchLedger(ctx, current.Checkpoint.Checkpoint)
 }
 
 // classifyByEpochs returns the state of a party's secret if the epoch proofs decide it. That needs no

@@ -75,6 +75,8 @@ func (*testSource) ListVoids() governance.Voids { return governance.Voids{} }
 
 func (*testSource) SignProposalList(uint64) cosign.ProposalList { return cosign.ProposalList{} }
 
+func (*testSource) SignSummary(uint64) governance.Summary { return governance.Summary{} }
+
 func (*testSource) SignSizeStatement(cosign.Challenge) cosign.SizeStatement {
 	return cosign.SizeStatement{}
 }

@@ -62,6 +62,8 @@ type Source interface {
 	ListVoids() governance.Voids
 	// SignProposalList returns the list for a size that is at most the published one.
 	SignProposalList(size uint64) cosign.ProposalList
+	// SignSummary describes the applied blocks, which include all entries below size.
+	SignSummary(size uint64) governance.Summary
 	// SignSizeStatement states the size of the whole tree, published or not.
 	SignSizeStatement(challenge cosign.Challenge) cosign.SizeStatement
 }

@@ -103,6 +103,12 @@ func (p *phase) SignProposalList(size uint64) cosign.ProposalList {
 	return cosign.SignProposalList(p.configuration.CosignerKey, p.configuration.Membership.Origin, size, p.machine.ListProposalIndexes(size))
 }
 
+func (p *phase) SignSummary(size uint64) governance.Summary {
+	current, _ := p.machine.GetMemberships()
+	summary := governance.Summary{Epoch: current.Epoch, RulesVersion: p.machine.GetRulesVersion(), Voids: p.machine.ListVoids()}
+	return governance.SignSummary(p.configuration.CosignerKey, p.configuration.Membership.Origin, size, summary)
+}
+
 func (p *phase) SignSizeStatement(challenge cosign.Challenge) cosign.SizeStatement {
 	membership := p.configuration.Membership
 	return cosign.SignSizeStatement(p.configuration.CosignerKey, membership.Origin, challenge, p.store.GetSize(), membership.Epoch, time.Now().UnixMilli())

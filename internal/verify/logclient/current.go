@@ -25,9 +25,8 @@ type CurrentState struct {
 	// PartyTime is a time that an honest party's clock reached during the call. No cache
 	// can make it older, so it shows whether the local clock is slow.
 	PartyTime time.Time
-	// Ledger and Voids result from all proposals under Checkpoint.
-	Ledger *governance.Ledger
-	Voids  governance.Voids
+	// Voids includes those of all proposals under Checkpoint.
+	Voids governance.Voids
 }
 
 // FetchCurrentState returns a state that includes every proposal that was in a
@@ -37,7 +36,7 @@ type CurrentState struct {
 // Five parties sign a random challenge with the size of their tree, and any five share an
 // honest party with the cosigners of each earlier checkpoint. The state's checkpoint is at
 // least that large, and five parties have cosigned it at or after notBefore. Three
-// parties, of which one is honest, sign the list of the proposals in its tree.
+// parties, of which one is honest, sign the voids that they know at that size.
 //
 // It tries for three times options.Timeout. With an error, the state has only the
 // last proven Policy.
@@ -69,15 +68,15 @@ func (c *Client) fetchStateOfEpoch(ctx context.Context, notBefore time.Time) (*C
 	if err != nil {
 		return nil, err
 	}
-	ledger, err := c.FetchLedger(ctx, checkpoint.Checkpoint)
+	summary, err := c.fetchSummary(ctx, checkpoint.Checkpoint)
 	if err != nil {
 		return nil, fmt.Errorf("read the proposals of the log: %w", err)
 	}
 	// The members of an epoch keep cosigning its last tree until they hold the next one's proof.
-	if epoch := ledger.GetMembership().Epoch; epoch != c.policy.Epoch {
-		return nil, fmt.Errorf("the log is in epoch %d, but the parties have proven only epoch %d", epoch, c.policy.Epoch)
+	if summary.Epoch != c.policy.Epoch {
+		return nil, fmt.Errorf("the log is in epoch %d, but the parties have proven only epoch %d", summary.Epoch, c.policy.Epoch)
 	}
-	return &CurrentState{Policy: c.policy, Checkpoint: checkpoint, PartyTime: partyTime, Ledger: ledger, Voids: ledger.ListVoids()}, nil
+	return &CurrentState{Policy: c.policy, Checkpoint: checkpoint, PartyTime: partyTime, Voids: summary.Voids}, nil
 }
 
 // fetchCurrentCheckpoint returns a recent checkpoint that is at least as large as the trees

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,6 +17,35 @@ import (
 	"github.com/purlane/custody/test/assert"
 )
 
+// ignoreQuery makes handler answer as a party that serves no summary.
+func ignoreQuery(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		request.URL.RawQuery = ""
+		handler.ServeHTTP(writer, request)
+	})
+}
+
+func TestCurrentStateReadsNoProposal(t *testing.T) {
+	const proposalCount = 40
+	cluster := logtest.NewCluster(t)
+	log := cluster.NewLog()
+	for number := range proposalCount {
+		log.AddEntries(cluster.ApproveProposal(governance.CreateKeys([]string{fmt.Sprint("new-", number)}))...)
+	}
+	log.AddEntries(cluster.ApproveProposal(governance.VoidPayouts(logtest.SubmitterID, time.UnixMilli(0)))...)
+	view := log.Publish()
+	var requestCount atomic.Int64
+	cluster.Serve(protocol.AllParties, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		requestCount.Add(1)
+		view.ServeHTTP(writer, request)
+	}))
+	// Each party gets one request each for the next epoch, its size, its checkpoint and its summary.
+	state, err := logclient.FetchCurrentState(t.Context(), cluster.Policy, time.Time{}, logclient.Options{})
+	if err != nil || len(state.Voids) != 1 || requestCount.Load() > proposalCount {
+		t.Errorf("voids are %v and the error is %v after %d requests, expected one void after at most %d", state.Voids, err, requestCount.Load(), proposalCount)
+	}
+}
+
 func TestNothingHidesVoid(t *testing.T) {
 	cluster := logtest.NewCluster(t)
 	log, start := cluster.NewLog(), time.Now()
@@ -23,6 +53,17 @@ func TestNothingHidesVoid(t *testing.T) {
 	log.AddEntries(cluster.ApproveProposal(governance.VoidPayouts(logtest.SubmitterID, time.UnixMilli(0)))...)
 	honest, lying := log.Publish(), log.Publish()
 	lying.HidesProposals = true
+	forging, newer := log.Publish(), log.Publish()
+	forging.EditSummary = func(summary *governance.Summary) {
+		summary.Voids = append(summary.Voids, governance.Void{SubmitterID: "other"})
+	}
+	newer.EditSummary = func(summary *governance.Summary) { summary.RulesVersion = protocol.MaxBlockVersion + 1 }
+	removeVoids := func(body []byte) []byte {
+		var summary governance.Summary
+		assert.RequireNoError(t, json.Unmarshal(body, &summary))
+		summary.Voids = governance.Voids{}
+		return assert.RequireValue(json.Marshal(summary))
+	}
 	removeLastIndex := func(body []byte) []byte {
 		var list cosign.ProposalList
 		assert.RequireNoError(t, json.Unmarshal(body, &list))
@@ -43,12 +84,17 @@ func TestNothingHidesVoid(t *testing.T) {
 		handler       http.Handler
 		expectedError string
 	}{
-		"two lying parties":          {protocol.NewPartySet(1, 2), lying, ""},
-		"a cache before four":        {protocol.NewPartySet(1, 2, 3, 4), logtest.RoutePrefix("/checkpoint", cached, honest), ""},
-		"a cache before all":         {protocol.AllParties, cached, "no party has a checkpoint"},
-		"two recent cosignatures":    {protocol.AllParties, logtest.RewriteBodies(cached, "/checkpoint", func([]byte) []byte { return redatedNote }), "recent cosignatures only"},
-		"a proxy that edits lists":   {protocol.AllParties, logtest.RewriteBodies(honest, "/proposals/", removeLastIndex), "lacks the party's signature"},
-		"a proxy that replays lists": {protocol.AllParties, logtest.RoutePrefix("/proposals/", replayLists, honest), "lacks the party's signature"},
+		"two lying parties":              {protocol.NewPartySet(1, 2), lying, ""},
+		"a cache before four":            {protocol.NewPartySet(1, 2, 3, 4), logtest.RoutePrefix("/checkpoint", cached, honest), ""},
+		"a cache before all":             {protocol.AllParties, cached, "no party has a checkpoint"},
+		"two recent cosignatures":        {protocol.AllParties, logtest.RewriteBodies(cached, "/checkpoint", func([]byte) []byte { return redatedNote }), "recent cosignatures only"},
+		"a proxy that edits lists":       {protocol.AllParties, ignoreQuery(logtest.RewriteBodies(honest, "/proposals/", removeLastIndex)), "lacks the party's signature"},
+		"a proxy that edits summaries":   {protocol.AllParties, logtest.RewriteBodies(honest, "/proposals/", removeVoids), "lacks the party's signature"},
+		"a proxy that replays summaries": {protocol.AllParties, logtest.RoutePrefix("/proposals/", replayLists, honest), "lacks the party's signature"},
+		"two parties that forge a void":  {protocol.NewPartySet(1, 2), forging, ""},
+		"five parties without summaries": {protocol.NewPartySet(1, 2, 3, 4, 5), ignoreQuery(honest), ""},
+		"newer rules":                    {protocol.AllParties, newer, "upgrade"},
+		"a proxy that replays lists":     {protocol.AllParties, ignoreQuery(logtest.RoutePrefix("/proposals/", replayLists, honest)), "lacks the party's signature"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster.Serve(protocol.AllParties, honest)

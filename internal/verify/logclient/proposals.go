@@ -102,19 +102,23 @@ func (c *Client) fetchAgreedProposalList(ctx context.Context, size uint64, rule 
 	return selectList(c.policy, "proposal", answers, func(a, b uint64) bool { return a == b })
 }
 
-// fetchProposalList waits for source to publish size, which under load is a moment
+func (c *Client) fetchProposalList(ctx context.Context, source *party, size uint64) (cosign.ProposalList, error) {
+	return fetchWhenPublished[cosign.ProposalList](ctx, c, source, fmt.Sprintf("/proposals/%d", size))
+}
+
+// fetchWhenPublished waits for source to publish the size in path, which under load is a moment
 // after the first party has.
-func (c *Client) fetchProposalList(ctx context.Context, source *party, size uint64) (list cosign.ProposalList, err error) {
+func fetchWhenPublished[Statement cosign.ProposalList | governance.Summary](ctx context.Context, c *Client, source *party, path string) (statement Statement, err error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	for {
-		body, err := c.fetchPath(ctx, source, fmt.Sprintf("/proposals/%d", size), maxProposalListSize)
+		body, err := c.fetchPath(ctx, source, path, maxProposalListSize)
 		if err == nil {
-			err = json.Unmarshal(body, &list)
-			return list, markInvalid(err)
+			err = json.Unmarshal(body, &statement)
+			return statement, markInvalid(err)
 		}
 		if !errors.Is(err, ErrNotFound) || wait.SleepFor(ctx, publicationDelay) != nil {
-			return list, err
+			return statement, err
 		}
 	}
 }

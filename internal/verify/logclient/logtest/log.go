@@ -181,6 +181,8 @@ type View struct {
 	Epoch uint32
 	// HidesProposals empties the list of proposals.
 	HidesProposals bool
+	// EditSummary, unless nil, changes the summary before it is signed.
+	EditSummary func(*governance.Summary)
 	receipt.Checkpoint
 	Note []byte
 	Keys map[string]logserver.Key
@@ -271,6 +273,23 @@ func (s viewSource) SignProposalList(size uint64) cosign.ProposalList {
 		}
 	}
 	return cosign.SignProposalList(s.view.log.cluster.Secrets(s.party).CosignerKey, s.view.Origin, size, indexes)
+}
+
+// SignSummary replays the view's proposals, and passes over an entry that breaks the rules.
+func (s viewSource) SignSummary(size uint64) governance.Summary {
+	var checker governance.Checker
+	for index := range s.view.Size {
+		entry, err := s.view.log.Store.ReadEntry(index)
+		if err == nil && entry[0] != receipt.TypeRequest && (!s.view.HidesProposals || entry[0] != receipt.TypeProposal && entry[0] != receipt.TypeApprovals) {
+			_ = checker.CheckEntry(entry)
+		}
+	}
+	ledger := checker.GetLedger()
+	summary := governance.Summary{Epoch: ledger.GetMembership().Epoch, RulesVersion: ledger.GetRulesVersion(), Voids: ledger.ListVoids()}
+	if s.view.EditSummary != nil {
+		s.view.EditSummary(&summary)
+	}
+	return governance.SignSummary(s.view.log.cluster.Secrets(s.party).CosignerKey, s.view.Origin, size, summary)
 }
 
 func (s viewSource) SignSizeStatement(challenge cosign.Challenge) cosign.SizeStatement {

@@ -1,0 +1,56 @@
+package logclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
+)
+
+// errNoSummary reports a party that ignores the query for a summary, as those of the fourth version do.
+var errNoSummary = errors.New("the party serves no summary of the proposals")
+
+// fetchSummary returns the epoch, the rules and the voids that result from all proposals under
+// checkpoint, and possibly from later ones. It costs one request to each party, however many
+// proposals the log has. Three parties have signed the result, of which one is honest.
+//
+// While too few parties serve summaries, it verifies every proposal instead.
+func (c *Client) fetchSummary(ctx context.Context, checkpoint receipt.Checkpoint) (*governance.Summary, error) {
+	origin, size := c.policy.Log.Name, checkpoint.Size
+	answers := fetchFromAll(ctx, c, func(ctx context.Context, source *party) ([]governance.Summary, error) {
+		summary, err := fetchWhenPublished[governance.Summary](ctx, c, source, fmt.Sprintf("/proposals/%d?view=summary", size))
+		switch {
+		case err != nil:
+			return nil, err
+		case summary.Voids == nil:
+			return nil, errNoSummary
+		case !summary.IsSignedBy(c.policy.Witnesses[source.witness].Key.PublicKey, origin, size):
+			return nil, fmt.Errorf("%w: the summary of size %d lacks the party's signature", ErrInvalid, size)
+		}
+		return []governance.Summary{summary}, nil
+	})
+	agreed, err := selectList(c.policy, "void", answers, func(a, b governance.Summary) bool {
+		return a.Epoch == b.Epoch && a.RulesVersion == b.RulesVersion && slices.Equal(a.Voids, b.Voids)
+	})
+	switch {
+	case errors.Is(err, errNoSummary):
+		return c.summarizeLedger(ctx, checkpoint)
+	case err != nil:
+		return nil, err
+	case agreed[0].RulesVersion > protocol.MaxBlockVersion:
+		return nil, fmt.Errorf("the log has %w", &protocol.UnknownRulesError{BlockVersion: agreed[0].RulesVersion})
+	}
+	return &agreed[0], nil
+}
+
+func (c *Client) summarizeLedger(ctx context.Context, checkpoint receipt.Checkpoint) (*governance.Summary, error) {
+	ledger, err := c.FetchLedger(ctx, checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	return &governance.Summary{Epoch: ledger.GetMembership().Epoch, RulesVersion: ledger.GetRulesVersion(), Voids: ledger.ListVoids()}, nil
+}
