@@ -192,7 +192,7 @@ func TestOneRowWithASingleReadingSettlesTheTrailingSeparator(t *testing.T) {
 		ambiguous + "b,k,B,EUR,12,7,\n",
 		// The second row has another reading too, in which its reference has a comma.
 		"request_id,key_id,currency,amount,reference,beneficiary,city,\na,k,EUR,100,250,B,York,\nb,k,EUR,12.50,rent,B,Leeds,\n",
-		"request_id,key_id,currency,beneficiary,amount,reference,\na,k,EUR,Studio,54,12.50,\n",
+		"request_id,key_id,currency,beneficiary,amount,reference,\na,k,EUR,Studio,5.4,12.50,\n",
 	}})
 	_, _, err := readForSigning(t, ambiguous, ReadOptions{ExpectedTotals: []string{"EUR=100"}})
 	assert.RequireNoError(t, err)
