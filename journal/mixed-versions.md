@@ -37,10 +37,15 @@ Following a replica's log and starting the checker's observers moved out of `tes
   collapse: 29,000 unknown outcomes and 8,700 receipts. At 10 Mbit/s the cluster signs about 4,000/s, and each gateway offers that much. The release's gateway
   got 0.52 of the receipts before the activation and 0.50 after it. The test requires a third.
 
+Two deliberate defects checked that the test can fail. A doubled snapshot interval failed the comparison of snapshots. A new version of the index's filter files failed the
+release's `store check`, but not the step that goes back: that party had written no filter under the new program yet. So the party that the new program has rebuilt from an empty disk
+now goes back too, after a snapshot.
+
 ## What they showed
 
-- An excluded replica of 9c60989 asks for the first block of the new rules again and again, and logs `peer sent invalid stored data` for each answer. If it has lost its disk,
-  it fetches a snapshot of the new rules and exits with `stored data is corrupt: snapshot is malformed`. It stores neither, and rejoins from the same directory once upgraded.
+- An excluded replica of 9c60989 fetched the headers of the new blocks again and again, because it took them for invalid. At 1,500 requests/s it read 3.3 to 5.5 MB/s, against 0.9 MB/s
+  before the activation, from the five parties that carried the load. After losing its disk, it fetched a snapshot of the new rules and exited with `stored data is corrupt: snapshot is malformed`.
+  It stored neither. Replicas now serve no stored data to an outdated party.
 - After the activation, the release's `sign`, `bank accept` and `reconcile` retry for 15 s and exit with 1. The new programs continue from their files.
 - While two outdated parties serve their last checkpoint, `governance propose`, `inspect` and `list` take 1 to 2 s instead of at most 0.7, and `reconcile` 4 s instead of 1.
 

@@ -28,29 +28,31 @@ const goalP99 = loadgen.Latency(time.Second)
 type stageChecks struct {
 	// checkMixed runs with four upgraded parties.
 	checkMixed func(outdated protocol.PartySet)
-	// checkDowngraded runs while only party id has the release again.
-	checkDowngraded func(id protocol.PartyID)
+	// checkDowngraded runs while only party downgraded has the release again. This version
+	// has written every file of party rebuilt.
+	checkDowngraded func(downgraded, rebuilt protocol.PartyID)
 }
 
 // runRollingUpgrade upgrades the parties in random order, takes one back, upgrades it again and activates.
 // A party of each version syncs from the others' snapshot. Two parties fail after each step.
 func (r *run) runRollingUpgrade(checks stageChecks) {
-	outdated := protocol.AllParties
-	for position, id := range r.shuffleParties(protocol.AllParties) {
+	order, outdated := r.shuffleParties(protocol.AllParties), protocol.AllParties
+	rebuilt := order[0]
+	for position, id := range order {
 		r.upgradeParty(id, position%2 == 0)
 		outdated = outdated.Without(id)
-		switch position {
-		case 0:
+		if id == rebuilt {
 			r.syncFromSnapshot(id)
-		case 3:
+		}
+		if outdated.Count() == 3 {
 			checks.checkMixed(outdated)
 		}
 	}
-	downgraded := r.shuffleParties(protocol.AllParties)[0]
+	downgraded := r.shuffleParties(protocol.AllParties.Without(rebuilt))[0]
 	r.downgradeParty(downgraded)
 	r.failPair(downgraded)
 	r.compareSnapshots(downgraded)
-	checks.checkDowngraded(downgraded)
+	checks.checkDowngraded(downgraded, rebuilt)
 	r.syncFromSnapshot(downgraded)
 	r.upgradeParty(downgraded, true)
 
@@ -74,9 +76,12 @@ func TestRollingUpgrade(t *testing.T) {
 			readers.checkCommands(current)
 			r.checkKeyCreation("mixed-key")
 		},
-		checkDowngraded: func(id protocol.PartyID) {
-			r.requireUnready(protocol.NewPartySet(id))
-			r.compareStores(id, r.shuffleParties(protocol.AllParties.Without(id))[0])
+		checkDowngraded: func(downgraded, rebuilt protocol.PartyID) {
+			r.requireUnready(protocol.NewPartySet(downgraded))
+			r.compareStores(downgraded, rebuilt)
+			r.downgradeParty(rebuilt)
+			r.failPair(rebuilt)
+			r.installVersion(current, rebuilt, r.GetParty(rebuilt).ListProcesses()...)
 			r.requireOutput(release, "is sound", "audit", "--policy", "policy.txt")
 		},
 	})
@@ -94,7 +99,7 @@ func BenchmarkRollingUpgrade(b *testing.B) {
 	r := startRun(b, profile{keyCount: devnet.DefaultKeyCount, roundTrip: *benchmarkRoundTrip, faultDuration: 3 * time.Second, hasLongHistory: true})
 	stopLoads := r.startLoads(r.Client, r.NewClient(b, nil), *benchmarkRate, *benchmarkBatchSize)
 	time.Sleep(r.profile.faultDuration)
-	r.runRollingUpgrade(stageChecks{checkMixed: func(protocol.PartySet) {}, checkDowngraded: func(protocol.PartyID) {}})
+	r.runRollingUpgrade(stageChecks{checkMixed: func(protocol.PartySet) {}, checkDowngraded: func(_, _ protocol.PartyID) {}})
 	reports := stopLoads()
 	r.requireNoMiss(reports)
 	releaseReport, currentReport := reports[release], reports[current]
