@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -106,6 +107,10 @@ func BenchmarkRollingUpgrade(b *testing.B) {
 	worstWindowP99 := max(releaseReport.WorstWindowP99, currentReport.WorstWindowP99)
 	if worstWindowP99 >= goalP99 {
 		b.Errorf("the worst-window p99 is %s, expected less than %s", worstWindowP99, goalP99)
+		for v, report := range reports {
+			slowSeconds := slices.DeleteFunc(report.Series, func(second loadgen.Second) bool { return second.P99 < goalP99 })
+			b.Logf("the slow seconds of the %s client are %+v", v, slowSeconds)
+		}
 	}
 	r.finishRun()
 	row := assert.RequireValue(json.Marshal(struct {
@@ -117,9 +122,10 @@ func BenchmarkRollingUpgrade(b *testing.B) {
 		P50            loadgen.Latency `json:"p50_ms"`
 		WorstWindowP99 loadgen.Latency `json:"worst_window_p99_ms"`
 		LongestStall   loadgen.Latency `json:"longest_stall_ms"`
+		StealPercent   float64         `json:"steal_percent"`
 	}{
 		*seed, !b.Failed(), int(releaseReport.Seconds), releaseReport.RequestCount + currentReport.RequestCount, releaseReport.MissCount + currentReport.MissCount,
-		max(releaseReport.P50, currentReport.P50), worstWindowP99, max(releaseReport.LongestStall, currentReport.LongestStall),
+		max(releaseReport.P50, currentReport.P50), worstWindowP99, max(releaseReport.LongestStall, currentReport.LongestStall), releaseReport.StealPercent,
 	}))
 	fmt.Printf("\n%s\n", row)
 }
