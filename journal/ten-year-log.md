@@ -21,7 +21,7 @@ Request IDs stay arbitrary, exact and permanent.
 | Term | Meaning |
 |---|---|
 | index key | The bytes under which an entry is indexed: its request ID or, for a UUID logged under version 5, the lower-case form with hyphens. |
-| lookup keys | For an envelope: each request ID and each `replaces`, both as its own bytes and, for a UUID, in that form. They depend only on the envelope's bytes, never on the rules or the state. |
+| lookup keys | For an envelope: each request ID and each `replaces`, both as its own bytes and, for a UUID, in that form; for a lookup or cancellation, also the other spellings that the store probes for it. They depend only on the envelope's bytes, never on the rules or the state. |
 | matches | The entries whose index key is one of an envelope's lookup keys. `Apply` reaches every verdict about an ID from them alone. |
 | old entry | One that was logged more than `oldEntryAge`, one day, ago. No party deletes a younger chunk. |
 | joiner | A party whose own index does not yet cover the entries below S, the tree size of the snapshot that it has installed. |
@@ -87,6 +87,8 @@ background work, so that none can starve another. A public reader without a perm
    When E reaches the tree size, the writer switches to `ids/` between two blocks and deletes `ids-recent/`. A start that finds E ≥ the snapshot's size deletes it too.
 
 The two indexes need not share a fingerprint key, so step 3 never waits for the bucket. A party that has lost only `ids/` takes the same path, with S from its own snapshot.
+`ids-recent/` is an ordinary index, so the [same rule](#the-index) bounds its memory and reads however long the backfill takes. It has all of `filter_memory_mib` while E < S, because nothing searches `ids/` then, and half afterwards.
+Four days add 8 GB to it at the average rate, and 600 GB at the peak. Until the switch, a fresh ID can cost one read in each index.
 While E < S, the public lookup of an ID that neither index has gets 503, never 404.
 
 ### Messages
@@ -114,7 +116,7 @@ message MatchAnswer {
 The heartbeat gets `indexed_size`: the size up to which the sender's own index covers every entry from 0. `RecordRange` gets `local_only`.
 
 A peer answers only if its own index covers [0, S), its tree has that root at S, and it has read every candidate. It answers from the probe that it has made for the envelope anyway,
-or from the block's [resolution record](#a-restart-in-5-s), so a joiner normally causes no disk read. Any other probe is charged to the requester's transfer budget, 4 KiB for each key.
+or from the block's [resolution record](#a-restart-in-5-s) if that marks the envelope as searched, so a joiner normally causes no disk read. Any other probe is charged to the requester's transfer budget, 4 KiB for each key.
 It keeps a query for an envelope that has not arrived for one grace period, at most 4,096 for each peer.
 
 The joiner asks all such peers when the envelope arrives. It asks a peer again when that peer acknowledges the envelope, and after a backoff. The tally is part of the mempool's core, so the simulation covers it.
@@ -139,6 +141,7 @@ Let M(e, S) be the matches of envelope e below S. A party is faulty if it lies o
 | The first payout is logged between the answer and `Apply` | Its index is at least S, so part 3 finds it. | both in consecutive blocks |
 | Two peers say "none", and the others are silent | Two answers decide nothing. The joiner waits and is behind. Silence, `is_known = false` and a missing chunk are never absence. | two liars, with the honest answers delayed |
 | A peer lists an entry that does not exist or match | The joiner fetches only after three equal answers. If a fetched entry is then no match, three parties are faulty, and it stops as diverged. | three liars |
+| An envelope is in a block, but was not searched | `Apply` searches nothing for an envelope that is repeated, unauthenticated or outside its time, and one that was too early can be applied later. So "not searched" is never "no match": the peer then probes. | an envelope that is too early in one block, and a retry of an old ID in the next |
 | Joiners confirm each other | A joiner does not answer, not even from a resolution record that rests on answers. Every answer is first-hand. | three joiners with two liars: no progress and no wrong entry |
 | The epoch ends | Undecided tallies are dropped with the connections, so votes of two epochs never add up. Decided ones stay true by 1. Blocks of an ended epoch are asked of the current members. | one liar in each of two epochs, and a departed one |
 | Retired keys answer a party that has not seen the switch | A departed party counts in its epoch until all members hold the proof, as for snapshots. The joiner asks only under the snapshot's rule of five connected peers. At the switch it also compares its root with the proof's. | the existing forged-epoch tests, with a joiner |
@@ -163,15 +166,17 @@ A joiner is not `complete` until it has its own index and every old record, loca
 4. An acknowledgement states `old_chunk_count`. If the third-highest count is positive, the envelope becomes ready only with seven acknowledgements, or after one grace period and the transfer time of that many chunks.
    So a party with a slow bucket has fetched them from its peers before a block waits for its vote. The leader's timer starts at that moment too.
 5. An unresolved envelope counts against its submitter's quota, and expires like any other. The permits for intake, 64 reads at a time, are divided equally among the submitters.
-   An old envelope's other requests wait with it. So the SDK splits an envelope that a party reports as old and that has no outcome after 1 s: the report lists the old positions, and the fresh requests are sent again without them. A retry is always safe.
+   An old envelope's other requests wait with it. So each party reports the old positions to the client as soon as it has searched the index. With three reports, the SDK at once sends the requests that none of them lists in a new envelope, which costs those one round trip. A retry is always safe.
+   An earlier SDK ignores the reports. All requests of its envelope then wait for the bucket, and get `unavailable` if every bucket is down.
 
 If every bucket is down, an old envelope gets no five acknowledgements and is never proposed. Its caller gets `unavailable`, and nothing else waits. A faulty leader that proposes it gets no notarization, and is replaced, as for an envelope that it withholds.
 
 **Deletion has two steps,** because a chunk that was local at the acknowledgement must still be there for `Apply`, for a replay and for the peers. The archiver first marks a segment as *leaving*, from when intake copies its chunks to `held/`.
-It deletes the file once `RetainedBlockCount` further blocks and `MaxEnvelopeLifetime` of block time are below a durable snapshot. Held chunks are kept for as long, up to 1 GiB; beyond that the oldest that the newest snapshot covers go first.
-A party that is further behind takes a snapshot.
+It deletes the file once `RetainedBlockCount` further blocks and `MaxEnvelopeLifetime` of block time are below a durable snapshot. Held chunks are kept for as long, up to 1 GiB; beyond that the oldest go first.
+A chunk is never evicted while an unapplied envelope needs it, or a block above the newest durable snapshot. The former count against their submitter's quota in the mempool, and the permits for intake bound the latter, so one submitter's retries displace nothing that another's needs.
+A party whose backlog needs evicted chunks reads them from its own or a peer's archive. If a finalized block stays unresolved for 5 s, it takes any snapshot above that block that three peers offer.
 
-**A false hit would break rule 2,** since it occurs at one party only, and no peer holds that chunk. That is why fingerprints must be [wide](#the-index) before any chunk is deleted.
+**A false hit would break rule 2,** since it occurs at one party only, and no peer holds that chunk. That is why a chunk is deleted only once its [tags](#the-index) are durable.
 
 An entry's branches are always local, so the inclusion proof of a retry needs only its chunk. A lookup also needs the message. The relay reads that with reach `Peers`, after `Apply`, and `archived` remains for a message that no source supplies.
 
@@ -200,7 +205,7 @@ An object of a table is a segment file with its records in order, so a record co
 2. It uploads the segment, unless an object of that name exists and passes step 3.
 3. It reads the whole object back, and verifies each record against the tree or the parent digests.
 4. It adds the segment to the catalog, locally and then in the bucket.
-5. Once the last record is older than `local_retention`, the index segment that covers it is in the catalog, and the index is wide, it repeats step 3 unless that is under a day old, and deletes the file in the two steps above.
+5. Once the last record is older than `local_retention`, the index segment that covers it is in the catalog, and its tags are durable, it repeats step 3 unless that is under a day old, and deletes the file in the two steps above.
    The chunks of all entries other than requests, cancellations and derived keys are first copied to the sparse table `log/kept/`, so signers and readers of governance never need the bucket.
 
 A crash repeats a step. A failed step is retried with a backoff, raises an alert, and deletes nothing. A bucket can still lose an object later. The inventory lists the bucket once a day, and the scrubber reads it at 4 MiB/s, which is one pass in half a year at the full size.
@@ -210,8 +215,8 @@ Either reports damage, which is repaired from the peers' archives and uploaded a
 
 Peers cannot check another party's index, and a missing pair would log an ID twice. So the party authenticates its copy itself.
 
-An **index segment** is computed from verified chunks, not from the local index, and is written once. It has the header `CSTDIPRS` 1, a table, and the pairs of 16 bytes in order of fingerprint. The table has, for each of the 16 partitions,
-the number of pairs and the SHA-256 digest of each 65,536 of them. The table's digest is in the catalog, so a ranged read of one partition can be verified.
+An **index segment** is computed from verified chunks, not from the local index, and is written once. It has the header `CSTDIPRS` 1, a table, and the pairs of 12 bytes in order of fingerprint. The table has, for each of the 16 partitions,
+the number of pairs and the SHA-256 digest of each 65,536 of them. The segment's tags follow, and the table has their digest too. The table's digest is in the catalog, so a ranged read of one partition can be verified.
 
 The **catalog** has the header `CSTDCATL` 1, a random nonce, and one AES-256-GCM ciphertext. Its key is derived by HKDF-SHA-256 from the replica's secret, with the cluster ID and `custody/archive-catalog/v1`. The plaintext is:
 
@@ -230,46 +235,44 @@ To restore the index, it merges for one partition at a time that partition of 25
 
 ## The index
 
-**Fingerprints have 80 bits.** A fresh ID hits one of n fingerprints of b bits with probability n / 2^b.
+**Fingerprints have 80 bits, of which the index holds 48.** A fresh ID hits one of n fingerprints of b bits with probability n / 2^b. In the tenth year that is 156,000 false hits a day with 48 bits, and 2.4 with 64.
+With 80 it is 0.07 in all ten years.
 
-| Bits | False hits a day in the tenth year | Pair | Index |
-|--:|--:|--:|--:|
-| 48 | 156,000 | 12 bytes | 5.9 TB |
-| 64 | 2.4 | 14 bytes | 6.2 TB |
-| 80 | 0.00004, or 0.07 in all ten years | 16 bytes | 7.0 TB |
+The other 32 bits are a **tag**: the first 4 bytes of SHA-256(`custody/id-tag/v1` ‖ index key). The table `log/tags/` (`CSTDTAGS` 1) has one record for each 256 entries, with their tags in order, and 0 for an entry without an ID.
+A candidate whose chunk is not local is dropped if its tag differs, which costs one local read for one fresh ID in 700. Every other candidate is confirmed against the entry, as today, and so is one whose record of tags is missing or damaged.
+The archiver writes a segment's tags while it verifies the chunks, before it deletes them. Tags need no key, because nobody can aim at the keyed 48 bits.
 
-Each hit is still confirmed against the entry, so the answer stays exact. A run of version 4 has pages of 4 KiB, the unit of the device, with up to 255 pairs of fingerprint (10) and index (6), and 240 for each home page. With parity that is 17.6 bytes a pair.
-Filters take the first 64 bits.
+The runs keep their format: pages of 1 KiB, and 14.7 bytes a pair with parity. With the tags that is 18.7 bytes an entry.
 
-**There are no fence pointers.** The home page follows from the fingerprint, as today, and about 1% of the lookups continue into the next page. Fence pointers for 1.7 × 10^9 pages would take 7 GB or more.
+**There are no fence pointers.** The home page follows from the fingerprint, as today, and about 1% of the lookups continue into the next page. Fence pointers for 5.6 × 10^9 pages would take 22 GB or more.
 
-**One rule bounds the reads: a partition has at most one run without a filter.** The setting `filter_memory` is the budget, by default half of the memory as today. It goes to the smallest runs first, so each partition's oldest run, its **base**, loses its filter first.
+**One rule bounds the reads: a partition has at most one run without a filter.** The setting `filter_memory_mib` is the budget, by default half of the memory as today. It goes to the smallest runs first, so each partition's oldest run, its **base**, loses its filter first.
 When the runs other than the bases need more than 7/8 of the budget, the partition in which they are largest is merged into its base. A fresh lookup key then costs one read of the base, 0.01 for the next page and 0.05 for false positives.
-The second read is the reserve for a burst that outruns the merges. A UUID in another spelling is two lookup keys. Its own bytes are looked up only in runs that the manifest marks as having such an index key.
+The second read is the reserve for a burst that outruns the merges. A UUID in another spelling is two lookup keys, and so two reads of a base.
 
 Each partition is merged in turn, so on average it is half full, and a budget for F pairs rewrites the bases once in 1.75 F entries. The smaller merges write each pair about 28 times.
 
-| `filter_memory` | F | Writes of each pair in the tenth year | Written a day | At 100,000/s, unless deferred |
+| `filter_memory_mib` | F | Writes of each pair in the tenth year | Written a day | At 100,000/s, unless deferred |
 |--:|--:|--:|--:|--:|
-| 2 GiB | 1.8 × 10^9 | 156 | 300 GB | 275 MB/s |
-| 8 GiB | 7.2 × 10^9 | 60 | 115 GB | 105 MB/s |
-| 32 GiB | 2.9 × 10^10 | 36 | 70 GB | 63 MB/s |
+| 2 GiB | 1.8 × 10^9 | 156 | 250 GB | 230 MB/s |
+| 8 GiB | 7.2 × 10^9 | 60 | 97 GB | 88 MB/s |
+| 32 GiB | 2.9 × 10^10 | 36 | 58 GB | 53 MB/s |
 
-That is at most 0.04 drive writes a day. Merges of partitions are paced at 100 MB/s. Half an hour at the peak is 2.5% of F at 8 GiB, well within the last eighth of the budget. A base has 440 GB, which is also the free space that its merge needs.
+That is at most 0.04 drive writes a day. Merges of partitions should be paced at 100 MB/s, which they are not yet. Half an hour at the peak is 2.5% of F at 8 GiB, well within the last eighth of the budget. A base has 370 GB, which is also the free space that its merge needs.
 
 **The cost of a read is the open risk.** The peak needs 106,000 random reads of 4 KiB a second, which one NVMe device serves. But a read through the page cache took 33 to 47 µs of CPU time on the measured virtual machine, which would be four of a party's eight cores.
 Direct I/O with one `io_submit` for an envelope should take about 5 µs. Measure that before anything else in this package of work.
 
-**Migration.** A 48-bit pair cannot be widened without its ID. So at the activation the backfill builds a wide index in `ids-wide/` from the local chunks, under a new key, while `ids/` goes on serving. It replaces `ids/` by the switch of step 5 above.
-A year of the present volume, 1.5 × 10^10 entries, takes about three hours and 260 GB. One run reader serves both widths, with the pair and page sizes as parameters of the format.
+**There is no migration.** The runs stay as they are, and tags are needed only for chunks that are deleted. The first version of this design rebuilt the index with wide pairs; see the rejected options.
 
 ## A restart in 5 s
 
 | Cost that grows today | Change |
 |---|---|
-| The replay looks up each ID, with up to 14 reads until the filters are loaded. | Each applied block gets a **resolution record** in the record log `resolutions/`: its height and digest, whether the party's own index was complete, and the position and match indexes of each envelope that has any. A replay uses it and searches nothing. It is not synced, and without it the replay searches or asks again. Records are kept as long as held chunks. |
+| The replay looks up each ID, with up to 14 reads until the filters are loaded. | Each applied block gets a **resolution record** in the record log `resolutions/`: its height and digest, whether the party's own index was complete, a bit for each envelope that says whether it was **searched**, and the match indexes of each searched envelope that has any. The resolver writes it, for all lookup keys, whatever `Apply` has used. A replay searches only the other envelopes. It is not synced, and without it the replay searches or asks again. Records are kept as long as held chunks. |
 | The filters load for 9 s at 8 GiB. | They load smallest first, as today. Sizes grow by a factor of five, so after 2 s a lookup reads only two runs. |
-| `/status` examines the file of every segment. | It examines the last segment of each table, and reports the inventory's last pass for the others. With `local_retention` that pass is short. A command that gates planned work asks for a fresh pass. |
+| `/status` examined the file of every segment. | It examines up to 2,048 files, and reports the inventory's last pass for the others. |
+| After each start the inventory reads the slots of every segment, 40 a second, before the party is complete. | It saves the size, inode and modification time of each verified file, and reads only the changed ones. |
 | A start syncs and visits the segments between the index's end and the snapshot. | The backfill does that, for one range at a time. |
 | Each snapshot writes `attachment-list` again. | It is written only when it has grown, or covers 2^24 fewer entries than the tree. |
 | The snapshot has all public keys and the whole state. | See below. |
@@ -280,7 +283,7 @@ Ten million keys and snapshots by time change the same file, so version 3 serves
 
 - It has the block, the tree's edge, the height and index of the activation of version 5, the small part of the state, and the digests of **pages** of at most 256 KiB. The pages hold the public keys of the tree and the state of each key.
   They are stored and fetched by digest (`StoreRequest.snapshot_pages`), so a snapshot writes only the changed ones, and a joiner whose snapshot is dropped by its peers keeps what it has and fetches the difference to the next.
-- A snapshot is due after a block whose height is a multiple of `SnapshotBlockInterval`, or which is at least 1 s of block time and 32,768 entries after the last due one. The snapshot has that time and size, so all parties agree. A replay is then at most 100,000 entries at the peak, or 0.3 s.
+- A snapshot is due after a block whose height is a multiple of `SnapshotBlockInterval`, or which is at least 1 s of block time and 32,768 entries after the last due one, or 262,144 entries after it. The last case is for a leader that holds block time still. The snapshot has that time and size, so all parties agree. A replay is then 100,000 entries at the peak, or 0.3 s, and at most 262,144 and one block.
 - A party retains the last four, and the last two at multiples of `SnapshotBlockInterval`, which last for 40 s or more.
 - Nothing about the index, the archive or the local retention is in a snapshot.
 
@@ -290,12 +293,11 @@ Until the first block of version 5 is durable, a party must be able to return to
 
 | Change | Starts |
 |---|---|
-| The components, the read path, store options, `filter_memory` and its merge rule, the faster start | at once; no file changes |
+| The components, the read path, store options, `filter_memory_mib` and its merge rule, the faster start | at once; no file changes |
 | Uploads, the catalog, reading through the archive, deleting segments of the chain, `resolutions/` | at once; the previous release ignores the new files, and `archived` is still written |
 | Segments of version 2 | with each table's first segment that begins after the activation |
-| Runs of version 4, manifest 5 (the width, the first covered index, the mark for other spellings) | at the activation, by the migration |
-| `progress` 3 (S, and lists of missing ranges for the log and the chain), `ids-recent/`, `MatchQuery`, `indexed_size` | with a snapshot of version 3. An older snapshot is installed as today. |
-| `held/` (a record is a chunk's number (8) and its encoding), `old_chunk_count`, rules 1 to 5 of old entries, `log/kept/`, deleting chunks | at the activation |
+| `progress` 3 (S, and lists of missing ranges for the log and the chain), `ids-recent/` with manifest 5 (the first covered index), `MatchQuery`, `indexed_size` | with a snapshot of version 3. An older snapshot is installed as today. |
+| `held/` (a record is a chunk's number (8) and its encoding), `old_chunk_count`, rules 1 to 5 of old entries, `log/kept/`, `log/tags/`, deleting chunks | at the activation |
 | Snapshots of version 3, and their heights | after the first block of version 5 |
 
 A **segment of version 2** has the cluster ID (32) after the file header. Its checksums are seeded with the record's number plus the first 8 bytes of SHA-256(cluster ID ‖ table ID). The segment's number alone decides which version is expected, so
@@ -307,7 +309,7 @@ With 8 GiB of filters, 30 days of local retention and 100 MB/s of transfer:
 
 | | One year, 4 × 10^10 | Ten years |
 |---|--:|--:|
-| Local disk: index, branches, 30 days, free space | 0.7 + 0.2 + 0.5 + 0.05 = 1.5 TB | 7.0 + 1.7 + 0.5 + 0.45 = 9.7 TB |
+| Local disk: index with tags, branches, 30 days, free space | 0.75 + 0.2 + 0.5 + 0.05 = 1.5 TB | 7.5 + 1.7 + 0.5 + 0.4 = 10.1 TB |
 | Archive | 7.4 TB | 74 TB |
 | Memory for the log | 8 GiB | 8 GiB |
 | Random reads/s at 12,000 and 100,000 payouts/s | 12,700 and 106,000 | the same |
@@ -332,11 +334,24 @@ All were rejected on paper.
 | Answers with the entries instead of their indexes | The salt could not be verified, and the receipt's proof needs the chunk. |
 | Two runs without filters in each partition | It writes less, but false positives then exceed two reads, and a burst has no reserve. |
 | Indexing old UUIDs under their lower-case form too, to save a lookup key | A submitter may have logged a million spellings of one UUID, which would all be candidates. |
-| Narrow and wide pairs in one run, without a migration | One year of narrow pairs gives five false hits a second at the peak, each a read from the bucket. |
+| Pairs with 80-bit fingerprints | It saves 6% of the index, but needs a second format of runs, and a rebuild of every index beside the old one. This design began with it. |
+| Narrow and wide pairs in one run | One year of narrow pairs gives five false hits a second at the peak, each a read from the bucket. |
 | Uploading the index's runs | The restore is a plain download, but the uploads are 600 bytes an entry instead of 16, objects must be deleted, and an error in the index is copied. |
 | The index in the bucket | Every fresh ID would wait for it. |
-| Archiving the lowest branches | It saves 1.6 of 9.7 TB, and puts the bucket into most consistency proofs. |
+| Archiving the lowest branches | It saves 1.6 of 10.1 TB, and puts the bucket into most consistency proofs. |
 | Encrypting the archive in the replica | The key would have to outlive the disk and every rotation, and its loss would lose the history. The archive needs the same protection as the data directory. |
+
+## Review
+
+Another model reviewed the first version of this text. All five findings were right, and the text above has the changes.
+
+| Finding | Change |
+|---|---|
+| **Safety.** A resolution record listed only the envelopes with matches, so one that `Apply` had skipped read as "no match". Three such answers would be wrong when a later block applies it. | Records have the bit *searched*, and come from the resolver. |
+| A gateway merges unrelated callers into one envelope, and the split after 1 s delayed their fresh payouts. | The split follows three reports at once. |
+| A leader can hold block time still for 10 s, so snapshots by time allowed a replay of a million entries. | A limit of entries. |
+| Nothing said what happens when held chunks are evicted, or that a submitter cannot evict those in use. | The rules for eviction, and a snapshot after 5 s. |
+| Nothing bounded `ids-recent/`. | It shares `filter_memory_mib`. |
 
 ## Order of work
 
@@ -345,7 +360,17 @@ Packages in one row are independent. Each leaves the service working.
 | Step | Packages | Done when |
 |---|---|---|
 | 1 | **A.** The components and the read path, with segment sizes as options | The existing storage tests pass. |
-| 2 | **B.** `filter_memory`, the merge rule and the cost of a read (`idindex`). **C.** `Bucket`, the archiver and the catalog, for the chain first; this removes `store archive`. **D.** The resolver, resolution records and the mempool's resolved state. **E.** Snapshots of version 3. **F.** Segments of version 2, and the status without a visit of every segment. | B: reads for each fresh ID at three sizes. C: a real S3 server, and a bucket that is slow, absent or lies at each step. D: a replay makes no search. |
-| 3 | **G.** Wide runs, and two indexes with their switch (after B). **H.** `MatchQuery` and its tally, in the simulation first (after D). **I.** Held chunks, rules 1 to 5 and the SDK's split (after C and D). | Each trap above has its test. With all buckets stopped, fresh payouts keep their p99. |
-| 4 | **J.** The joiner: steps 1 to 5, status and runbook (after E, G and H). **K.** Index segments, the restore, and deleting chunks (after C, G and I). | Two other parties are killed as soon as a wiped one has rejoined, and retries and conflicts of the oldest IDs are right. |
+| 2 | **B.** `filter_memory_mib`, the merge rule and the cost of a read (`idindex`). **C.** `Bucket`, the archiver and the catalog, for the chain first; this removes `store archive`. **D.** The resolver, resolution records and the mempool's resolved state. **E.** Snapshots of version 3. **F.** Segments of version 2, and the status without a visit of every segment. | B: reads for each fresh ID at three sizes. C: a real S3 server, and a bucket that is slow, absent or lies at each step. D: a replay makes no search. |
+| 3 | **G.** Two indexes with their switch (after B). **H.** `MatchQuery` and its tally, in the simulation first (after D). **I.** Held chunks, rules 1 to 5 and the SDK's split (after C and D). | Each trap above has its test. With all buckets stopped, fresh payouts keep their p99. |
+| 4 | **J.** The joiner: steps 1 to 5, status and runbook (after E, G and H). **K.** Index segments, tags, the restore, and deleting chunks (after C, G and I). | Two other parties are killed as soon as a wiped one has rejoined, and retries and conflicts of the oldest IDs are right. |
 | 5 | The benchmark at 10^6, 10^7 and 10^8 entries, with the index outside the page cache and the budget in proportion | Rejoin time, restart time, memory and p99 are flat. |
+
+### What exists
+
+| Package | Built | Not built |
+|---|---|---|
+| A | The chain, log, index and snapshots are components, behind the interfaces `verifiable` and `repairable`, which are `Unit` in two parts. The sizes of the chain's segments and its retention are limits that tests lower. | `Reader` and `Source`. Reads are local, and only repairs ask the peers. They come with the first archive that is read through. |
+| B | `filter_memory_mib` and the merge rule | the cost of a read; pacing |
+| F | a status that examines at most 2,048 files | segments of version 2; the saved inventory |
+
+[The first steps](store-components.md) has their measurements.

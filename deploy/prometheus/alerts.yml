@@ -122,11 +122,11 @@ groups:
           summary: "Less than a tenth of the disk of {{ $labels.instance }} is free."
           runbook: a-filling-disk
       - alert: CustodyIndexFiltersExceedMemory
-        expr: custody_storage_id_index_unfiltered_runs > 0
+        expr: custody_storage_id_index_unfiltered_runs > 16
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: "The filters of the request ID index exceed half the memory of {{ $labels.instance }}, so requests wait for its disk."
+          summary: "The merges of the request ID index of {{ $labels.instance }} do not keep its filters within their memory, so a fresh ID can cost several disk reads."
           runbook: sizing
       - alert: CustodyStoreIncomplete
         expr: custody_storage_complete == 0

@@ -271,11 +271,11 @@ tests:
             exp_annotations: {summary: "a has found damaged data on its disk.", runbook: damaged-data}
   - interval: 1m
     input_series:
-      - {series: 'custody_storage_id_index_unfiltered_runs{instance="a"}', values: 16x5 0x4 1x70}
+      - {series: 'custody_storage_id_index_unfiltered_runs{instance="a"}', values: 40x5 16x4 17x70}
     alert_rule_test:
       - {alertname: CustodyIndexFiltersExceedMemory, eval_time: 65m}
       - alertname: CustodyIndexFiltersExceedMemory
         eval_time: 75m
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
-            exp_annotations: {summary: "The filters of the request ID index exceed half the memory of a, so requests wait for its disk.", runbook: sizing}
+            exp_annotations: {summary: "The merges of the request ID index of a do not keep its filters within their memory, so a fresh ID can cost several disk reads.", runbook: sizing}

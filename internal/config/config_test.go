@@ -70,12 +70,21 @@ func TestLoadReplicaResolvesPartyPathsAndEndpoints(t *testing.T) {
 	}
 }
 
+func TestFilterMemoryIsInMebibytes(t *testing.T) {
+	directory, text := writePartyDirectory(t, newCluster("example/log"))
+	replica := assert.RequireValue(loadReplicaText(t, directory, "filter_memory_mib = 8192\n"+text))
+	if replica.FilterBytes != 8<<30 {
+		t.Errorf("FilterBytes is %d, expected 8 GiB", replica.FilterBytes)
+	}
+}
+
 func TestLoadReplicaNamesWrongField(t *testing.T) {
 	directory, text := writePartyDirectory(t, newCluster("example/log"))
 	for _, test := range []struct{ old, new, expected string }{
 		{"data_directory", "data_dir", `line 5: unknown field "data_dir"`},
 		{`data_directory = "data"`, "", "data_directory is required"},
 		{`"data"`, "5", `line 5: field "data_directory"`},
+		{"data_directory", "filter_memory_mib = 8\ndata_directory", "filter_memory_mib is 8, expected at least 64"},
 		{"version = 1", "version = 2", "version is 2, expected 1"},
 		{`":9000"`, `"9000"`, `listen_address is "9000"`},
 		{":9001", ":99999", `public_listen_address has port "99999"`},

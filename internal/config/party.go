@@ -31,8 +31,12 @@ type ReplicaFile struct {
 	PublicListenAddress string `toml:"public_listen_address"`
 	AdminListenAddress  string `toml:"admin_listen_address,omitempty"`
 	PublicBandwidth
-	PartyAddresses PartyAddresses `toml:"party_addresses,omitempty"`
+	FilterMemoryMiB uint32         `toml:"filter_memory_mib,omitempty"`
+	PartyAddresses  PartyAddresses `toml:"party_addresses,omitempty"`
 }
+
+// minFilterMemoryMiB holds the filters of the newest entries, which no merge can replace, twice.
+const minFilterMemoryMiB = 64
 
 // defaultPublicMbit leaves most of a 100 Mbit/s uplink to signing.
 const defaultPublicMbit = 20
@@ -61,6 +65,8 @@ type Replica struct {
 	PublicListenAddress     string
 	AdminListenAddress      string
 	PublicBandwidth         PublicBandwidth
+	// FilterBytes is the memory for the filters of the request ID index, or 0 for the store's default.
+	FilterBytes uint64
 	// Endpoints holds party i at index i-1: the genesis address or the file's
 	// override. The replica's own entry reaches ListenAddress by default.
 	Endpoints [protocol.PartyCount]transport.Endpoint
@@ -93,8 +99,16 @@ func (f *ReplicaFile) Validate() error {
 		validateListenAddress("listen_address", f.ListenAddress),
 		validateListenAddress("public_listen_address", f.PublicListenAddress),
 		validateOptionalListenAddress("admin_listen_address", f.AdminListenAddress),
+		f.validateFilterMemory(),
 		addressesErr,
 	)
+}
+
+func (f *ReplicaFile) validateFilterMemory() error {
+	if f.FilterMemoryMiB != 0 && f.FilterMemoryMiB < minFilterMemoryMiB {
+		return fmt.Errorf("filter_memory_mib is %d, expected at least %d", f.FilterMemoryMiB, minFilterMemoryMiB)
+	}
+	return nil
 }
 
 func (f *ReplicaFile) resolve(base baseDirectory) (*Replica, error) {
@@ -115,6 +129,7 @@ func (f *ReplicaFile) resolve(base baseDirectory) (*Replica, error) {
 		DataDirectory: base.resolvePath(f.DataDirectory), ListenAddress: f.ListenAddress,
 		PublicListenAddress: f.PublicListenAddress, AdminListenAddress: f.AdminListenAddress,
 		PublicBandwidth: PublicBandwidth{cmp.Or(f.BulkMbit, defaultPublicMbit), cmp.Or(f.ProofMbit, defaultPublicMbit)},
+		FilterBytes:     uint64(f.FilterMemoryMiB) << 20,
 		overrides:       overrides,
 	}
 	latest, err := loadEpochs(replica.DataDirectory, genesis)

@@ -10,14 +10,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/storage"
 )
 
 // archivableBlockCount is the height at which the oldest snapshot is far enough
 // above the first segment for that to be archived.
-const archivableBlockCount = durable.SegmentRecordCount + storage.RetainedBlockCount + storage.RetainedSnapshotCount*storage.SnapshotBlockInterval
+const archivableBlockCount = storage.SegmentSize + storage.RetainedBlockCount + storage.RetainedSnapshotCount*storage.SnapshotBlockInterval
 
 // ArchiveMessages makes parties of the stopped cluster in directory archive all
 // messages that it has logged, which must be in its first segment of blocks. The

@@ -20,7 +20,7 @@ const (
 func (t *Table) Read(number uint64) ([]byte, error) {
 	t.readPermits <- struct{}{}
 	defer func() { <-t.readPermits }()
-	file, err := t.openReader(number / SegmentRecordCount)
+	file, err := t.openReader(number / t.segmentSize)
 	if err != nil {
 		return nil, err
 	}
@@ -28,7 +28,7 @@ func (t *Table) Read(number uint64) ([]byte, error) {
 	if err := DisableReadahead(file); err != nil {
 		return nil, err
 	}
-	return readRecord(file, number)
+	return t.readRecord(file, number)
 }
 
 func (t *Table) openReader(segment uint64) (*os.File, error) {
@@ -54,7 +54,7 @@ func (t *Table) NewSalvageCursor() *Cursor { return &Cursor{table: t, ignoresHea
 
 // Read is like Table.Read.
 func (c *Cursor) Read(number uint64) (record []byte, err error) {
-	if segment := number / SegmentRecordCount; c.file == nil || c.segment != segment {
+	if segment := number / c.table.segmentSize; c.file == nil || c.segment != segment {
 		c.Close()
 		c.file, err = c.table.openReader(segment)
 		if c.ignoresHeader && errors.Is(err, ErrCorrupt) && !errors.Is(err, fs.ErrNotExist) {
@@ -65,7 +65,7 @@ func (c *Cursor) Read(number uint64) (record []byte, err error) {
 		}
 		c.segment = segment
 	}
-	return readRecord(c.file, number)
+	return c.table.readRecord(c.file, number)
 }
 
 // Close releases the open segment.
@@ -85,7 +85,7 @@ func (t *Table) ReadOccupancy(segment uint64) ([]bool, error) {
 		return nil, err
 	}
 	defer file.Close()
-	slots := make([]byte, SegmentRecordCount*slotSize)
+	slots := make([]byte, t.segmentSize*slotSize)
 	if err := ReadAt(file, slots, HeaderSize); err != nil {
 		return nil, err
 	}
@@ -93,15 +93,15 @@ func (t *Table) ReadOccupancy(segment uint64) ([]bool, error) {
 	if err != nil {
 		return nil, err
 	}
-	isStored := make([]bool, SegmentRecordCount)
+	isStored := make([]bool, t.segmentSize)
 	var extents []recordExtent
-	for i := range uint64(SegmentRecordCount) {
-		if offset, size, isValid := parseSlot(slots[i*slotSize:]); isValid && offset+uint64(size) <= uint64(info.Size()) {
+	for i := range t.segmentSize {
+		if offset, size, isValid := t.parseSlot(slots[i*slotSize:]); isValid && offset+uint64(size) <= uint64(info.Size()) {
 			isStored[i], extents = true, append(extents, recordExtent{i, offset, offset + uint64(size)})
 		}
 	}
 	for _, slot := range listOverlappingSlots(extents) {
-		if _, err := readRecord(file, segment*SegmentRecordCount+slot); errors.Is(err, ErrCorrupt) {
+		if _, err := t.readRecord(file, segment*t.segmentSize+slot); errors.Is(err, ErrCorrupt) {
 			isStored[slot] = false
 		} else if err != nil {
 			return nil, err
@@ -126,17 +126,17 @@ func listOverlappingSlots(extents []recordExtent) (slots []uint64) {
 	return slots
 }
 
-func parseSlot(slot []byte) (offset uint64, size uint32, isValid bool) {
+func (t *Table) parseSlot(slot []byte) (offset uint64, size uint32, isValid bool) {
 	offset, size = binary.BigEndian.Uint64(slot), binary.BigEndian.Uint32(slot[8:])
-	return offset, size, offset >= dataOffset && offset <= maxRecordOffset && size <= maxRecordSize
+	return offset, size, offset >= uint64(t.getDataOffset()) && offset <= maxRecordOffset && size <= maxRecordSize
 }
 
-func readRecord(file *os.File, number uint64) ([]byte, error) {
+func (t *Table) readRecord(file *os.File, number uint64) ([]byte, error) {
 	slot := make([]byte, slotSize)
-	if err := ReadAt(file, slot, getSlotOffset(number)); err != nil {
+	if err := ReadAt(file, slot, t.getSlotOffset(number)); err != nil {
 		return nil, err
 	}
-	offset, size, isValid := parseSlot(slot)
+	offset, size, isValid := t.parseSlot(slot)
 	if !isValid {
 		return nil, NewCorruptError("%s has no record %d", file.Name(), number)
 	}

@@ -16,12 +16,8 @@ import (
 )
 
 const (
-	// SegmentRecordCount is the number of records in one file of a table.
-	SegmentRecordCount = 1 << 16
-
 	segmentExtension = ".segment"
 	slotSize         = 8 + 4
-	dataOffset       = HeaderSize + SegmentRecordCount*slotSize
 	// maxConcurrentReads bounds the descriptors that Table.Read has open.
 	maxConcurrentReads = 32
 )
@@ -32,8 +28,10 @@ const (
 // A record can be written in any order, and again if it is damaged. All methods
 // are safe for concurrent use.
 type Table struct {
-	directory   string
-	format      Format
+	directory string
+	format    Format
+	// segmentSize is the number of records in one file. The file does not state it, so it is part of the format.
+	segmentSize uint64
 	readPermits chan struct{}
 
 	// syncMutex is acquired before mutex, and unlike it is held during an fsync.
@@ -56,18 +54,23 @@ type segmentWriter struct {
 }
 
 // NewTable returns the table in directory, which the first write creates.
-func NewTable(directory string, format Format) *Table {
-	return &Table{directory: directory, format: format, readPermits: make(chan struct{}, maxConcurrentReads), writers: map[uint64]*segmentWriter{}}
+func NewTable(directory string, format Format, segmentSize uint64) *Table {
+	return &Table{directory: directory, format: format, segmentSize: segmentSize, readPermits: make(chan struct{}, maxConcurrentReads), writers: map[uint64]*segmentWriter{}}
 }
 
-// GetSegmentPath returns the file of the records from segment * SegmentRecordCount onwards.
+// GetSegmentSize returns the number of records in one segment.
+func (t *Table) GetSegmentSize() uint64 { return t.segmentSize }
+
+// GetSegmentPath returns the file of the records from segment * GetSegmentSize() onwards.
 func (t *Table) GetSegmentPath(segment uint64) string {
 	return filepath.Join(t.directory, fmt.Sprintf("%08d%s", segment, segmentExtension))
 }
 
-func getSlotOffset(number uint64) int64 {
-	return HeaderSize + int64(number%SegmentRecordCount)*slotSize
+func (t *Table) getSlotOffset(number uint64) int64 {
+	return HeaderSize + int64(number%t.segmentSize)*slotSize
 }
+
+func (t *Table) getDataOffset() int64 { return HeaderSize + int64(t.segmentSize)*slotSize }
 
 // Put stores records under consecutive numbers from first. They are readable at
 // once and durable after Sync. A crash before that leaves each of them intact
@@ -76,7 +79,7 @@ func (t *Table) Put(first uint64, records ...[]byte) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for len(records) > 0 && t.err == nil {
-		count := min(uint64(len(records)), SegmentRecordCount-first%SegmentRecordCount)
+		count := min(uint64(len(records)), t.segmentSize-first%t.segmentSize)
 		t.err = t.writeRecords(first, records[:count])
 		first, records = first+count, records[count:]
 	}
@@ -86,13 +89,13 @@ func (t *Table) Put(first uint64, records ...[]byte) error {
 // writeRecords writes records of one segment. It skips the leading ones that are
 // stored already, so that a replay does not grow the file.
 func (t *Table) writeRecords(first uint64, records [][]byte) error {
-	writer, err := t.openWriter(first / SegmentRecordCount)
+	writer, err := t.openWriter(first / t.segmentSize)
 	if err != nil {
 		return err
 	}
 	writer.isDirty = true
 	for ; len(records) > 0; first, records = first+1, records[1:] {
-		if stored, err := readRecord(writer.file, first); err != nil || !bytes.Equal(stored, records[0]) {
+		if stored, err := t.readRecord(writer.file, first); err != nil || !bytes.Equal(stored, records[0]) {
 			break
 		}
 	}
@@ -107,7 +110,7 @@ func (t *Table) writeRecords(first uint64, records [][]byte) error {
 	buffer := writeBuffers.Get().(*[]byte)
 	defer writeBuffers.Put(buffer)
 	*buffer = slices.Grow((*buffer)[:0], byteCount)
-	end, data, slots := max(info.Size(), dataOffset), *buffer, make([]byte, 0, len(records)*slotSize)
+	end, data, slots := max(info.Size(), t.getDataOffset()), *buffer, make([]byte, 0, len(records)*slotSize)
 	for i, record := range records {
 		start := len(data)
 		data = AppendChecksum(append(data, record...), start, int64(first)+int64(i))
@@ -116,7 +119,7 @@ func (t *Table) writeRecords(first uint64, records [][]byte) error {
 	if _, err := writer.file.WriteAt(data, end); err != nil {
 		return err
 	}
-	_, err = writer.file.WriteAt(slots, getSlotOffset(first))
+	_, err = writer.file.WriteAt(slots, t.getSlotOffset(first))
 	return err
 }
 
@@ -161,7 +164,7 @@ func (t *Table) RestoreSegment(number uint64) error {
 	defer t.syncMutex.Unlock()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	segment := number / SegmentRecordCount
+	segment := number / t.segmentSize
 	t.relinkWriter(segment)
 	file, err := t.openReader(segment)
 	if err == nil {
@@ -198,8 +201,8 @@ func (t *Table) copyUnlinkedRecords(segment uint64) error {
 	delete(t.writers, segment)
 	// The new directory entry is not known to be durable.
 	t.hasNewSegment = true
-	for number := segment * SegmentRecordCount; number < (segment+1)*SegmentRecordCount; number++ {
-		record, err := readRecord(unlinked, number)
+	for number := segment * t.segmentSize; number < (segment+1)*t.segmentSize; number++ {
+		record, err := t.readRecord(unlinked, number)
 		if err == nil {
 			err = t.writeRecords(number, [][]byte{record})
 		} else if errors.Is(err, ErrCorrupt) {
@@ -253,7 +256,7 @@ func (t *Table) Sync() error {
 // SyncExisting makes the records from first onwards, which an earlier process
 // wrote and may not have synced, durable, and later reads come from the device.
 func (t *Table) SyncExisting(first uint64) error {
-	for segment := first / SegmentRecordCount; ; segment++ {
+	for segment := first / t.segmentSize; ; segment++ {
 		file, err := os.Open(t.GetSegmentPath(segment))
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
@@ -269,7 +272,7 @@ func (t *Table) SyncExisting(first uint64) error {
 // SyncRange makes durable whatever any process has written of the records [begin, end).
 func (t *Table) SyncRange(begin, end uint64) error {
 	hasSegment := false
-	for segment := begin / SegmentRecordCount; segment*SegmentRecordCount < end; segment++ {
+	for segment := begin / t.segmentSize; segment*t.segmentSize < end; segment++ {
 		file, err := os.Open(t.GetSegmentPath(segment))
 		if errors.Is(err, fs.ErrNotExist) {
 			continue

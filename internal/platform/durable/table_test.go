@@ -12,8 +12,10 @@ import (
 	"github.com/purlane/custody/test/assert"
 )
 
+const segmentSize = 1 << 10
+
 func newTestTable(t *testing.T) *Table {
-	table := NewTable(t.TempDir(), Format{Magic: "TESTTEST", Version: 1})
+	table := NewTable(t.TempDir(), Format{Magic: "TESTTEST", Version: 1}, segmentSize)
 	t.Cleanup(func() { _ = table.Close() })
 	return table
 }
@@ -26,7 +28,7 @@ func TestConcurrentWritesInAnyOrder(t *testing.T) {
 		writers.Go(func() {
 			random := rand.New(rand.NewPCG(seed, 0))
 			for round := range 100 {
-				first := (1+random.Uint64N(5))*SegmentRecordCount - random.Uint64N(20)
+				first := (1+random.Uint64N(5))*segmentSize - random.Uint64N(20)
 				err := table.Put(first, formatRecord(first), formatRecord(first+1), formatRecord(first+2))
 				if round%20 == 0 {
 					err = errors.Join(err, table.Sync())
@@ -48,11 +50,11 @@ func TestMisplacedDataIsCorrupt(t *testing.T) {
 	table := newTestTable(t)
 	assert.RequireNoError(t, table.Put(0, []byte("zero"), []byte("one")))
 	data := assert.RequireValue(os.ReadFile(table.GetSegmentPath(0)))
-	copy(data[getSlotOffset(1):], data[getSlotOffset(0):getSlotOffset(1)])
+	copy(data[table.getSlotOffset(1):], data[table.getSlotOffset(0):table.getSlotOffset(1)])
 	for segment := range uint64(2) {
 		assert.RequireNoError(t, os.WriteFile(table.GetSegmentPath(segment), data, FileMode))
 	}
-	for _, number := range []uint64{1, 2, SegmentRecordCount, 2 * SegmentRecordCount} {
+	for _, number := range []uint64{1, 2, segmentSize, 2 * segmentSize} {
 		if record, err := table.Read(number); !errors.Is(err, ErrCorrupt) {
 			t.Errorf("record %d is %q with error %v, expected ErrCorrupt", number, record, err)
 		}
@@ -88,7 +90,7 @@ func TestRecordsSurviveReplacementOfOpenSegment(t *testing.T) {
 func TestSyncedSegmentStaysRemoved(t *testing.T) {
 	table := newTestTable(t)
 	assert.RequireNoError(t, errors.Join(table.Put(0, []byte("old")), table.Sync(), os.Remove(table.GetSegmentPath(0))))
-	assert.RequireNoError(t, errors.Join(table.Repair(SegmentRecordCount, []byte("new")), table.Sync()))
+	assert.RequireNoError(t, errors.Join(table.Repair(segmentSize, []byte("new")), table.Sync()))
 	if record, err := table.Read(0); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("the removed segment has record %q and error %v", record, err)
 	}

@@ -46,7 +46,7 @@ func buildUnrepairableStore(t *testing.T, blockCount uint64) (directory string) 
 
 func TestEndOfContextInterruptsWaitForRepair(t *testing.T) {
 	const blockCount = 20
-	store := assert.RequireValue(storage.OpenWithPeers(t.Context(), buildUnrepairableStore(t, blockCount), storage.Owner{}, unreachablePeers{}, nil, slog.New(slog.DiscardHandler), nil))
+	store := assert.RequireValue(storage.OpenWithPeers(t.Context(), buildUnrepairableStore(t, blockCount), storage.Options{Peers: unreachablePeers{}, Logger: slog.New(slog.DiscardHandler)}))
 	assert.RequireNoError(t, store.Start())
 	f := startChainOnStore(t, store, identities.Genesis)
 	requests := []protocoltest.SaltedRequest{{ID: "id", KeyID: "key", Message: []byte("message")}}

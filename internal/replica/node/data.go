@@ -61,8 +61,10 @@ func (n *node) openData() error {
 	directory := n.configuration.DataDirectory
 	metrics := newMetricsScope(n.registry)
 	isForeignState := func(snapshot []byte) bool { return state.IsForeignSnapshot(n.configuration.Membership, snapshot) }
-	owner := storage.NewOwner(n.configuration.Membership, n.configuration.Party)
-	store, err := storage.OpenWithPeers(ctx, storage.GetDirectory(directory), owner, n.transfer, isForeignState, n.logger, metrics)
+	store, err := storage.OpenWithPeers(ctx, storage.GetDirectory(directory), storage.Options{
+		Owner: storage.NewOwner(n.configuration.Membership, n.configuration.Party), Peers: n.transfer, IsForeignState: isForeignState,
+		FilterBytes: n.configuration.FilterBytes, Logger: n.logger, Metrics: metrics,
+	})
 	if err != nil {
 		cancel()
 		return err

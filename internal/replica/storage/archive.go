@@ -62,6 +62,7 @@ func (e *DamagedBlockError) Error() string {
 // archiver is one call of ArchiveBlocks.
 type archiver struct {
 	ArchiveOptions
+	limits
 	ctx                 context.Context
 	directory           string
 	source, destination *durable.Table
@@ -84,6 +85,10 @@ type archiver struct {
 // sync has skipped if the peers have archived them. A segment is deleted only after this call has
 // read its copy back from the device, and a repeated call continues an interrupted one.
 func ArchiveBlocks(ctx context.Context, directory string, options ArchiveOptions) (ArchiveSummary, error) {
+	return archiveWithLimits(ctx, directory, options, getDefaultLimits())
+}
+
+func archiveWithLimits(ctx context.Context, directory string, options ArchiveOptions, sizes limits) (ArchiveSummary, error) {
 	if err := checkOutsideStore(options.Destination, directory); err != nil {
 		return ArchiveSummary{}, err
 	}
@@ -98,8 +103,8 @@ func ArchiveBlocks(ctx context.Context, directory string, options ArchiveOptions
 		}
 		defer lock.Close()
 	}
-	a := &archiver{ArchiveOptions: options, ctx: ctx, directory: directory}
-	a.source, a.destination = newChainTable(directory), durable.NewTable(options.Destination, chainFormat)
+	a := &archiver{ArchiveOptions: options, limits: sizes, ctx: ctx, directory: directory}
+	a.source, a.destination = newChainTable(directory, a.chainSegmentSize), durable.NewTable(options.Destination, chainFormat, a.chainSegmentSize)
 	defer a.destination.Close()
 	err := a.loadState()
 	for err == nil && a.summary.StopReason == "" {
@@ -153,8 +158,8 @@ func (a *archiver) archiveNextSegment() error {
 	if err != nil {
 		return err
 	}
-	number := slices.Min(append(stored, (a.summary.Height+1)/durable.SegmentRecordCount))
-	lastHeight := (number+1)*durable.SegmentRecordCount - 1
+	number := slices.Min(append(stored, (a.summary.Height+1)/a.chainSegmentSize))
+	lastHeight := (number+1)*a.chainSegmentSize - 1
 	if a.summary.StopReason, err = a.explainRetention(lastHeight); err != nil || a.summary.StopReason != "" {
 		return err
 	}
@@ -232,7 +237,7 @@ func (a *archiver) saveHeight(height uint64) error {
 
 // explainRetention returns why the segment that ends with lastHeight must stay, or "".
 func (a *archiver) explainRetention(lastHeight uint64) (reason string, err error) {
-	if required := lastHeight + RetainedBlockCount; a.oldestSnapshotHeight < required {
+	if required := lastHeight + a.retainedBlockCount; a.oldestSnapshotHeight < required {
 		return fmt.Sprintf("peers may still need the segment that ends with block %d. It stays until the oldest snapshot, now at block %d, is at block %d",
 			lastHeight, a.oldestSnapshotHeight, required), nil
 	}
@@ -265,7 +270,7 @@ func (a *archiver) findBlockFrom(height uint64) (*protocol.Block, error) {
 			return header.Block, err
 		}
 		if errors.Is(err, fs.ErrNotExist) {
-			height |= durable.SegmentRecordCount - 1
+			height |= a.chainSegmentSize - 1
 		}
 	}
 	return nil, a.ctx.Err()

@@ -42,7 +42,7 @@ func (c *segmentCopy) copySegment() error {
 	_, err = os.Stat(c.destination.GetSegmentPath(c.number))
 	hasCopies := !errors.Is(err, fs.ErrNotExist)
 
-	for height := max(c.number*durable.SegmentRecordCount, 1); height < (c.number+1)*durable.SegmentRecordCount; height++ {
+	for height := max(c.number*c.chainSegmentSize, 1); height < (c.number+1)*c.chainSegmentSize; height++ {
 		record, err := readRecordIf(c.original != nil, originals, height)
 		existing, existingErr := readRecordIf(hasCopies, copies, height)
 		switch {
@@ -85,7 +85,7 @@ func (c *segmentCopy) verifyCopy() error {
 	if c.original == nil {
 		return c.checkUnchanged()
 	}
-	if err := errors.Join(c.destination.Sync(), c.destination.SyncExisting(c.number*durable.SegmentRecordCount)); err != nil {
+	if err := errors.Join(c.destination.Sync(), c.destination.SyncExisting(c.number*c.chainSegmentSize)); err != nil {
 		return err
 	}
 	originals, copies := c.source.NewSalvageCursor(), c.destination.NewCursor()

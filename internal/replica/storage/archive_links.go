@@ -5,8 +5,6 @@ import (
 	"io/fs"
 	"os"
 	"slices"
-
-	"github.com/purlane/custody/internal/platform/durable"
 )
 
 // verifyLinks follows the parent digests from the newest snapshot down to the lowest stored block,
@@ -24,8 +22,8 @@ func (a *archiver) verifyLinks(segments []uint64) error {
 			return err
 		}
 		a.verifiedFiles[number] = file
-		firstHeight := max(number*durable.SegmentRecordCount, 1)
-		for height := min((number+1)*durable.SegmentRecordCount-1, a.snapshotBlock.Height); height >= firstHeight && a.ctx.Err() == nil; height-- {
+		firstHeight := max(number*a.chainSegmentSize, 1)
+		for height := min((number+1)*a.chainSegmentSize-1, a.snapshotBlock.Height); height >= firstHeight && a.ctx.Err() == nil; height-- {
 			header, err := readBlockHeader(cursor, height)
 			if errors.Is(err, ErrCorrupt) {
 				continue

@@ -12,7 +12,7 @@ import (
 
 // writeForeignBlocks stores the blocks [begin, end), which link only to each other.
 func writeForeignBlocks(t *testing.T, directory string, begin, end uint64) {
-	table := newChainTable(directory)
+	table := newTestChainTable(directory)
 	var parent protocol.Digest
 	for height := begin; height < end; height++ {
 		block := &storedBlock{FinalizedBlock: newEmptyBlock(height)}
@@ -26,7 +26,7 @@ func writeForeignBlocks(t *testing.T, directory string, begin, end uint64) {
 func requireArchiveRefused(t *testing.T, directory string, options ArchiveOptions, expectedHeight uint64) {
 	t.Helper()
 	for _, options.SkipsDamaged = range []bool{false, true} {
-		summary, err := ArchiveBlocks(t.Context(), directory, options)
+		summary, err := archiveTestStore(t, directory, options)
 		if foreign, isForeign := errors.AsType[*ForeignSegmentError](err); !isForeign || foreign.Height != expectedHeight || summary.Height != 0 {
 			t.Fatalf("the summary is %+v and the error %v, expected a refusal of block %d", summary, err, expectedHeight)
 		}

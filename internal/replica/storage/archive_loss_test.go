@@ -17,7 +17,7 @@ import (
 )
 
 // archivableHeight is that of a snapshot at which the first segment can be archived.
-const archivableHeight = segmentEnd + RetainedBlockCount
+const archivableHeight = segmentEnd + retainedBlockCount
 
 // writeArchivableStore writes a store with the blocks up to segmentEnd, whose times are their heights, and a later snapshot.
 func writeArchivableStore(t *testing.T, directory string) {
@@ -29,7 +29,7 @@ func writeArchivableStore(t *testing.T, directory string) {
 		block.Block.TimestampMS, block.Block.Parent = height, parent
 		records, parent = append(records, assert.RequireValue(block.marshalRecord())), block.Block.ComputeDigest()
 	}
-	table := newChainTable(directory)
+	table := newTestChainTable(directory)
 	assert.RequireNoError(t, errors.Join(table.Put(1, records...), table.Close()))
 	encoded := (&snapshot{block: newEmptyBlock(archivableHeight).Block}).marshalFields()
 	assert.RequireNoError(t, durable.WriteDocument(getSnapshotPath(directory, archivableHeight), snapshotFormat, encoded))
@@ -45,7 +45,7 @@ func newArchivableStore(t *testing.T) (directory string, options ArchiveOptions)
 func countFirstSegment(directories ...string) (blockCount int) {
 	var isHeld [segmentEnd]bool
 	for _, directory := range directories {
-		cursor := durable.NewTable(directory, chainFormat).NewCursor()
+		cursor := durable.NewTable(directory, chainFormat, segmentEnd).NewCursor()
 		for height := uint64(1); height < segmentEnd; height++ {
 			_, err := cursor.Read(height)
 			if errors.Is(err, os.ErrNotExist) {
@@ -62,7 +62,7 @@ func countFirstSegment(directories ...string) (blockCount int) {
 
 func requireFirstSegmentArchived(t *testing.T, directory string, options ArchiveOptions) {
 	t.Helper()
-	summary, err := ArchiveBlocks(t.Context(), directory, options)
+	summary, err := archiveTestStore(t, directory, options)
 	if count := countFirstSegment(options.Destination); err != nil || count != segmentEnd-1 || summary.SkippedBlockCount != 0 {
 		t.Fatalf("the archive has %d blocks after summary %+v and error %v, expected all of the segment", count, summary, err)
 	}
@@ -76,7 +76,7 @@ func TestArchiveCopiesRestoredSegmentBeforeDeletingIt(t *testing.T) {
 	directory, options := newArchivableStore(t)
 	requireFirstSegmentArchived(t, directory, options)
 	assert.RequireNoError(t, os.Rename(getSegmentPath(options.Destination, "", 0), getSegmentPath(directory, chainDirectory, 0)))
-	assert.RequireValue(ArchiveBlocks(t.Context(), directory, ArchiveOptions{Destination: options.Destination, Before: time.UnixMilli(5)}))
+	assert.RequireValue(archiveTestStore(t, directory, ArchiveOptions{Destination: options.Destination, Before: time.UnixMilli(5)}))
 	if _, err := os.Stat(getSegmentPath(directory, chainDirectory, 0)); err != nil {
 		t.Fatalf("a segment that is not before the given time has error %v", err)
 	}
@@ -97,10 +97,10 @@ func TestArchiveKeepsFileOfDamagedSegment(t *testing.T) {
 	damageBlock(t, directory, 7)
 	damageBlock(t, directory, 9)
 	original := assert.RequireValue(os.ReadFile(getSegmentPath(directory, chainDirectory, 0)))
-	_, err := ArchiveBlocks(t.Context(), directory, options)
+	_, err := archiveTestStore(t, directory, options)
 	assert.CheckErrorText(t, err, "damaged blocks in its segment: 2")
 	options.SkipsDamaged = true
-	assert.RequireValue(ArchiveBlocks(t.Context(), directory, options))
+	assert.RequireValue(archiveTestStore(t, directory, options))
 	paths := assert.RequireValue(filepath.Glob(filepath.Join(options.Destination, "00000000.segment.incomplete-*")))
 	if len(paths) != 1 || !bytes.Equal(assert.RequireValue(os.ReadFile(paths[0])), original) {
 		t.Fatalf("the archive has the files %q, expected one copy of the damaged segment", paths)
@@ -112,7 +112,7 @@ func TestArchiveKeepsSegmentThatChangesDuringCopy(t *testing.T) {
 	directory, options := newArchivableStore(t)
 	path := getSegmentPath(directory, chainDirectory, 0)
 	durabletest.SetSyncHook(t, options.Destination, func(*os.File) error { return os.Truncate(path, assert.RequireValue(os.Stat(path)).Size()+1) })
-	_, err := ArchiveBlocks(t.Context(), directory, options)
+	_, err := archiveTestStore(t, directory, options)
 	assert.CheckErrorText(t, err, "changed while it was being archived")
 	assert.RequireValue(os.Stat(path))
 }
@@ -122,7 +122,7 @@ func TestArchiveInsideStoreIsRefused(t *testing.T) {
 	assert.RequireNoError(t, openTestStore(t, directory).Close())
 	link := filepath.Join(t.TempDir(), "link")
 	assert.RequireNoError(t, os.Symlink(filepath.Join(directory, "ids"), link))
-	_, err := ArchiveBlocks(t.Context(), directory, ArchiveOptions{Destination: filepath.Join(link, "archive")})
+	_, err := archiveTestStore(t, directory, ArchiveOptions{Destination: filepath.Join(link, "archive")})
 	assert.CheckErrorText(t, err, "is inside the store")
 }
 
@@ -136,7 +136,7 @@ func TestLostProgressHidesNoDamage(t *testing.T) {
 		assert.CheckErrorText(t, store.CheckFiles(t.Context()), "progress fails its checksum")
 		assert.RequireNoError(t, store.Close())
 	}
-	_, err := ArchiveBlocks(t.Context(), directory, options)
+	_, err := archiveTestStore(t, directory, options)
 	assert.CheckErrorText(t, err, "start the replica")
 
 	// The replica takes all blocks as missing until it has verified them.
@@ -151,7 +151,7 @@ func TestArchiveWaitsForBlocksThatPeersHaveNotArchived(t *testing.T) {
 	assert.RequireNoError(t, os.Remove(getSegmentPath(directory, chainDirectory, 0)))
 	store := openTestStore(t, directory)
 	assert.RequireNoError(t, store.progress.saveProgress(func(p *progress) { p.addMissingBlocks(1, segmentEnd) }))
-	assert.RequireValue(ArchiveBlocks(t.Context(), directory, options))
+	assert.RequireValue(archiveTestStore(t, directory, options))
 	if status := store.GetStatus(); status.MissingBlockCount != segmentEnd-1 {
 		t.Fatalf("the status is %+v, expected the blocks to be missing still", status)
 	}
@@ -170,7 +170,7 @@ func TestArchiveFreesFullDisk(t *testing.T) {
 			return nil
 		})
 		if isInterrupted {
-			if _, err := ArchiveBlocks(t.Context(), directory, options); !errors.Is(err, syscall.ENOSPC) {
+			if _, err := archiveTestStore(t, directory, options); !errors.Is(err, syscall.ENOSPC) {
 				t.Fatalf("the error is %v, expected ENOSPC", err)
 			}
 			isFull = false
@@ -188,7 +188,7 @@ func TestArchiveSurvivesPowerLoss(t *testing.T) {
 		writeArchivableStore(t, directory)
 		disk.SyncAll()
 		disk.CutPowerAfter(syncCount)
-		_, err := ArchiveBlocks(t.Context(), directory, options)
+		_, err := archiveTestStore(t, directory, options)
 		isDone = err == nil
 		disk.CutPower()
 		disk.Restart(durabletest.LoseRandomWrites)
@@ -213,9 +213,9 @@ func TestLostArchivedFileCausesNoFetch(t *testing.T) {
 func TestArchiveStopsAtForeignSegment(t *testing.T) {
 	t.Parallel()
 	directory, options := newArchivableStore(t)
-	table := newChainTable(directory)
+	table := newTestChainTable(directory)
 	foreign := &storedBlock{FinalizedBlock: newEmptyBlock(segmentEnd - 1)}
 	assert.RequireNoError(t, errors.Join(table.Put(segmentEnd-1, assert.RequireValue(foreign.marshalRecord())), table.Close()))
-	_, err := ArchiveBlocks(t.Context(), directory, options)
-	assert.CheckErrorText(t, err, "block 65535 is not the parent")
+	_, err := archiveTestStore(t, directory, options)
+	assert.CheckErrorText(t, err, "block 4095 is not the parent")
 }

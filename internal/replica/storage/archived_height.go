@@ -71,12 +71,12 @@ func readArchivedHeight(directory string, owner Owner) (uint64, error) {
 }
 
 // getArchivedHeight reads the file each time, because another process writes it.
-func (s *Store) getArchivedHeight() uint64 {
-	current := s.progress.current.Load()
-	if height, err := readArchivedHeight(s.directory, current.Owner); err == nil {
-		s.archivedHeight.Store(height)
+func (c *chainStore) getArchivedHeight() uint64 {
+	current := c.progress.current.Load()
+	if height, err := readArchivedHeight(c.directory, current.Owner); err == nil {
+		c.archivedHeight.Store(height)
 	}
-	return max(s.archivedHeight.Load(), current.ArchivedHeight)
+	return max(c.archivedHeight.Load(), current.ArchivedHeight)
 }
 
 // AssignOwner gives the closed store in directory to owner, together with its archived height.

@@ -90,7 +90,7 @@ func TestChainOfAnotherClusterIsNotReplayed(t *testing.T) {
 	directory := newTestChain(1, 12).buildStore(t, 12)
 	assert.RequireNoError(t, errors.Join(AssignOwner(directory, Owner{protocol.Digest{2}, 1}), os.Remove(getSnapshotPath(directory, 12))))
 	for range 2 {
-		store, err := openWithLimits(t.Context(), directory, testOwner, newTestPeers(t, nil), nil, slog.New(slog.DiscardHandler), nil, testLimits)
+		store, err := openWithLimits(t.Context(), directory, Options{Owner: testOwner, Peers: newTestPeers(t, nil), Logger: slog.New(slog.DiscardHandler)}, testLimits)
 		if err == nil {
 			assert.RequireNoError(t, store.Close())
 		}

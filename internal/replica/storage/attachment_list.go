@@ -50,66 +50,67 @@ func (l *attachmentList) listIndexes(begin, end uint64) []uint64 {
 	return slices.Clone(l.indexes[beginPosition:endPosition])
 }
 
-// listSegments returns the numbers of the segments that hold an attachment.
-func (l *attachmentList) listSegments() []uint64 {
-	numbers := l.listIndexes(0, maxTreeSize)
-	for i := range numbers {
-		numbers[i] /= durable.SegmentRecordCount
+// findIndexFrom returns the first listed index from begin on, or maxTreeSize.
+func (l *attachmentList) findIndexFrom(begin uint64) uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if position, _ := slices.BinarySearch(l.indexes, begin); position < len(l.indexes) {
+		return l.indexes[position]
 	}
-	return slices.Compact(numbers)
+	return maxTreeSize
 }
 
 // loadAttachmentList returns the number of entries that the file covers. That is 0 if the
 // file is lost, or is not of a prefix of the opened snapshot's log.
-func (s *Store) loadAttachmentList() (listedSize uint64, err error) {
-	body, err := durable.ReadDocument(getAttachmentListPath(s.directory), attachmentListFormat)
+func (l *logStore) loadAttachmentList() (listedSize uint64, err error) {
+	body, err := durable.ReadDocument(getAttachmentListPath(l.directory), attachmentListFormat)
 	if err != nil && !errors.Is(err, ErrCorrupt) {
 		return 0, err
 	}
 	input := cryptobyte.String(body)
 	var listedRoot [32]byte
-	if !input.ReadUint64(&listedSize) || !input.CopyBytes(listedRoot[:]) || !s.isSnapshotPrefix(listedSize, listedRoot) {
+	if !input.ReadUint64(&listedSize) || !input.CopyBytes(listedRoot[:]) || !l.isSnapshotPrefix(listedSize, listedRoot) {
 		return 0, nil
 	}
 	for index := uint64(0); input.ReadUint64(&index); {
-		s.attachmentList.addIndex(index)
+		l.attachmentList.addIndex(index)
 	}
 	return listedSize, nil
 }
 
 // isSnapshotPrefix reports false after a failed read.
-func (s *Store) isSnapshotPrefix(size uint64, root [32]byte) bool {
-	actual, err := s.ReadSubtreeHash(0, size)
-	return err == nil && size <= s.openedSnapshot.edge.size && actual == root
+func (l *logStore) isSnapshotPrefix(size uint64, root [32]byte) bool {
+	actual, err := l.ReadSubtreeHash(0, size)
+	return err == nil && size <= l.openedSize && actual == root
 }
 
 // completeAttachmentList scans the entries of the opened snapshot from listedSize onwards.
-func (s *Store) completeAttachmentList(listedSize uint64) {
-	size := s.openedSnapshot.edge.size
-	err := s.retryUntilDone("list the attachments", func() error {
+func (l *logStore) completeAttachmentList(listedSize uint64) {
+	size := l.openedSize
+	err := l.retryUntilDone("list the attachments", func() error {
 		for listedSize < size {
 			end := min((listedSize/entriesPerRange+1)*entriesPerRange, size)
-			scan := logScan{ctx: s.ctx, store: s}
+			scan := logScan{ctx: l.ctx, log: l}
 			if err := scan.scanEntries(listedSize, end); err != nil {
-				return s.checkLogRead(listedSize, err)
+				return l.checkLogRead(listedSize, err)
 			}
 			listedSize = end
 		}
 		return nil
 	})
 	if err == nil {
-		s.attachmentList.isComplete.Store(true)
-		_ = s.checkWrite(s.saveAttachmentList(size))
+		l.attachmentList.isComplete.Store(true)
+		_ = l.checkWrite(l.saveAttachmentList(size))
 	}
 }
 
 // saveAttachmentList writes the list of the first size entries, which a snapshot must cover. It
 // keeps the older file if the list or the root is unknown, so that the next start scans more entries.
-func (s *Store) saveAttachmentList(size uint64) error {
-	list := &s.attachmentList
+func (l *logStore) saveAttachmentList(size uint64) error {
+	list := &l.attachmentList
 	list.saveMutex.Lock()
 	defer list.saveMutex.Unlock()
-	root, err := s.ReadSubtreeHash(0, size)
+	root, err := l.ReadSubtreeHash(0, size)
 	if isKnown := err == nil && list.isComplete.Load(); !isKnown {
 		return nil
 	}
@@ -117,5 +118,5 @@ func (s *Store) saveAttachmentList(size uint64) error {
 	for _, index := range list.listIndexes(0, size) {
 		body = binary.BigEndian.AppendUint64(body, index)
 	}
-	return durable.WriteDocument(getAttachmentListPath(s.directory), attachmentListFormat, body)
+	return durable.WriteDocument(getAttachmentListPath(l.directory), attachmentListFormat, body)
 }

@@ -16,58 +16,58 @@ var errDamagedChild = errors.New("the next block must be repaired first")
 
 // backfillBlocks fetches the blocks that a snapshot sync has skipped, newest first.
 // It continues below them while the stored blocks are of another history.
-func (s *Store) backfillBlocks() error {
-	for begin, end := s.getMissingBlocks(); begin < end; begin, end = s.getMissingBlocks() {
+func (c *chainStore) backfillBlocks() error {
+	for begin, end := c.getMissingBlocks(); begin < end; begin, end = c.getMissingBlocks() {
 		// The start has skipped an unreadable snapshot, and the replay has not reached its height yet.
-		if err := checkHeight(end-1, s.GetHeight()); err != nil {
+		if err := checkHeight(end-1, c.GetHeight()); err != nil {
 			return err
 		}
 		// Ranges are aligned with segments, so none has both archived and retained blocks.
 		rangeBegin := max(begin, (end-1)/blocksPerRange*blocksPerRange)
-		if err := s.restoreSegment(end - 1); err != nil {
+		if err := c.restoreSegment(end - 1); err != nil {
 			return err
 		}
-		parent, err := s.restoreBlocks(rangeBegin, end)
+		parent, err := c.restoreBlocks(rangeBegin, end)
 		if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, errDamagedChild) {
 			return err // A peer that was not asked, or has not answered, may hold the block.
 		} else if err != nil {
-			return fmt.Errorf("%w; if the other parties have archived the block, `custody store archive` passes over it", errors.Join(err, s.recordPeerArchivedHeight()))
+			return fmt.Errorf("%w; if the other parties have archived the block, `custody store archive` passes over it", errors.Join(err, c.recordPeerArchivedHeight()))
 		}
 		if rangeBegin == begin && begin > 1 {
-			below, err := readBlockHeader(s.blocks.table, begin-1)
+			below, err := readBlockHeader(c.blocks.table, begin-1)
 			if err != nil || below.Block.ComputeDigest() != parent {
 				begin = 1
 			}
 		}
-		if err := s.checkWrite(s.progress.saveProgress(func(p *progress) { p.recordBackfill(begin, rangeBegin) })); err != nil {
+		if err := c.checkWrite(c.progress.saveProgress(func(p *progress) { p.recordBackfill(begin, rangeBegin) })); err != nil {
 			return err
 		}
-		if begin, end := s.getMissingBlocks(); begin == end {
-			s.logger.Info("fetched all old blocks")
+		if begin, end := c.getMissingBlocks(); begin == end {
+			c.logger.Info("fetched all old blocks")
 		}
 	}
 	return nil
 }
 
-func (s *Store) recordPeerArchivedHeight() error {
-	height := max(s.peers.FetchArchivedHeight(s.ctx), s.progress.current.Load().HighestPeerArchivedHeight)
-	if height <= s.progress.current.Load().PeerArchivedHeight {
+func (c *chainStore) recordPeerArchivedHeight() error {
+	height := max(c.peers.FetchArchivedHeight(c.ctx), c.progress.current.Load().HighestPeerArchivedHeight)
+	if height <= c.progress.current.Load().PeerArchivedHeight {
 		return nil
 	}
-	return s.checkWrite(s.progress.saveProgress(func(p *progress) { p.PeerArchivedHeight, p.HighestPeerArchivedHeight = height, height }))
+	return c.checkWrite(c.progress.saveProgress(func(p *progress) { p.PeerArchivedHeight, p.HighestPeerArchivedHeight = height, height }))
 }
 
 // repairBlocks fetches the damaged blocks of [begin, end). It attempts each gap,
 // whether or not the ones above it could be fetched. It returns errDamagedChild only without another failure.
-func (s *Store) repairBlocks(begin, end uint64) (failures error) {
-	if err := s.restoreSegment(begin); err != nil {
+func (c *chainStore) repairBlocks(begin, end uint64) (failures error) {
+	if err := c.restoreSegment(begin); err != nil {
 		return err
 	}
-	cursor := s.blocks.table.NewCursor()
+	cursor := c.blocks.table.NewCursor()
 	defer cursor.Close()
-	missing := s.progress.current.Load()
+	missing := c.progress.current.Load()
 	var childErr error
-	for end > begin && s.ctx.Err() == nil {
+	for end > begin && c.ctx.Err() == nil {
 		if missing.isMissing(end - 1) {
 			end = missing.MissingBegin // The backfill fetches these.
 			continue
@@ -80,37 +80,37 @@ func (s *Store) repairBlocks(begin, end uint64) (failures error) {
 			end--
 			continue
 		}
-		if _, err := s.restoreBlocks(gapBegin, end); errors.Is(err, errDamagedChild) {
+		if _, err := c.restoreBlocks(gapBegin, end); errors.Is(err, errDamagedChild) {
 			childErr = err
 		} else {
 			failures = errors.Join(failures, err)
 		}
 		end = gapBegin
 	}
-	return cmp.Or(errors.Join(failures, s.ctx.Err()), childErr)
+	return cmp.Or(errors.Join(failures, c.ctx.Err()), childErr)
 }
 
 // replaceForeignBlocks fetches those of the blocks [begin, end) that are not ancestors of the
 // ones above them. It schedules the repair of the next lower range if that is foreign too.
-func (s *Store) replaceForeignBlocks(begin, end uint64) error {
-	if childHeight := s.findForeignEnd(begin, end); childHeight > begin {
-		if _, err := s.restoreBlocks(begin, childHeight); err != nil {
+func (c *chainStore) replaceForeignBlocks(begin, end uint64) error {
+	if childHeight := c.findForeignEnd(begin, end); childHeight > begin {
+		if _, err := c.restoreBlocks(begin, childHeight); err != nil {
 			return err
 		}
 	}
 	// An earlier process may have replaced this range, so the link is checked even if nothing was foreign.
-	if begin < end && s.explainAbsence(begin-1) == nil && s.verifyBlocks(begin, begin+1, skipThrottling) == nil {
-		s.CheckBlock(begin - 1)
+	if begin < end && c.explainAbsence(begin-1) == nil && c.verifyBlocks(begin, begin+1, skipThrottling) == nil {
+		c.CheckBlock(begin - 1)
 	}
 	return nil
 }
 
 // findForeignEnd returns the height above the highest of the blocks [begin, end) that is not
 // the parent of its readable child, or at most begin.
-func (s *Store) findForeignEnd(begin, end uint64) uint64 {
-	cursor, missing := s.blocks.table.NewCursor(), s.progress.current.Load()
+func (c *chainStore) findForeignEnd(begin, end uint64) uint64 {
+	cursor, missing := c.blocks.table.NewCursor(), c.progress.current.Load()
 	defer cursor.Close()
-	for end = min(end, s.GetHeight()); end > begin; end-- {
+	for end = min(end, c.GetHeight()); end > begin; end-- {
 		if !missing.isMissing(end-1) && !missing.isMissing(end) && checkParentLink(cursor, end-1) != nil {
 			break
 		}
@@ -120,30 +120,30 @@ func (s *Store) findForeignEnd(begin, end uint64) uint64 {
 
 // restoreSegment durably does the repairs of the segment of height that need no peer. It also
 // syncs the blocks that an earlier process has written there.
-func (s *Store) restoreSegment(height uint64) error {
-	return s.checkWrite(errors.Join(s.blocks.table.RestoreSegment(height), s.blocks.table.Sync(), s.blocks.table.SyncRange(height, height+1)))
+func (c *chainStore) restoreSegment(height uint64) error {
+	return c.checkWrite(errors.Join(c.blocks.table.RestoreSegment(height), c.blocks.table.Sync(), c.blocks.table.SyncRange(height, height+1)))
 }
 
 // restoreBlocks fetches those of the blocks [begin, end) that are not intact or not
 // in the chain, and makes them durable. begin is at least 1. It returns the
 // digest of the block below begin.
-func (s *Store) restoreBlocks(begin, end uint64) (parent protocol.Digest, err error) {
-	expected, err := s.blocks.readDigest(end - 1)
-	if err = s.checkBlockRead(end, err); errors.Is(err, ErrCorrupt) {
+func (c *chainStore) restoreBlocks(begin, end uint64) (parent protocol.Digest, err error) {
+	expected, err := c.blocks.readDigest(end - 1)
+	if err = c.checkBlockRead(end, err); errors.Is(err, ErrCorrupt) {
 		return parent, fmt.Errorf("fetch block %d: %w", end-1, errDamagedChild)
 	} else if err != nil {
 		return parent, err
 	}
 	// The next process must verify this range: the inventory sees neither a record that a power loss
 	// has zeroed, nor a foreign one below a restored link. The backfill has its own progress.
-	if !s.progress.current.Load().isMissing(end - 1) {
-		if err := s.checkWrite(s.saveDamage()); err != nil {
+	if !c.progress.current.Load().isMissing(end - 1) {
+		if err := c.checkWrite(c.repairer.saveDamage()); err != nil {
 			return parent, err
 		}
 	}
-	cursor := s.blocks.table.NewCursor()
+	cursor := c.blocks.table.NewCursor()
 	defer cursor.Close()
-	for end > begin && s.ctx.Err() == nil {
+	for end > begin && c.ctx.Err() == nil {
 		header, err := readBlockHeader(cursor, end-1)
 		if err == nil && header.Block.ComputeDigest() == expected {
 			end, expected = end-1, header.Block.Parent
@@ -156,7 +156,7 @@ func (s *Store) restoreBlocks(begin, end uint64) (parent protocol.Digest, err er
 		}
 		for end > gapBegin {
 			count := min(end-gapBegin, (end-1)%blocksPerRange+1)
-			count, expected, err = s.fetchBlocks(RecordRange{TableBlocks, end - 1, count}, expected)
+			count, expected, err = c.fetchBlocks(RecordRange{TableBlocks, end - 1, count}, expected)
 			if err != nil {
 				return parent, fmt.Errorf("fetch block %d: %w", end-1, err)
 			}
@@ -164,7 +164,7 @@ func (s *Store) restoreBlocks(begin, end uint64) (parent protocol.Digest, err er
 		}
 		cursor.Close() // A repair may have replaced its file.
 	}
-	return expected, errors.Join(s.checkWrite(s.blocks.table.Sync()), s.ctx.Err())
+	return expected, errors.Join(c.checkWrite(c.blocks.table.Sync()), c.ctx.Err())
 }
 
 // findGapBegin returns the lowest height from which all blocks below end are
@@ -180,15 +180,15 @@ func findGapBegin(reader recordReader, begin, end uint64) uint64 {
 
 // fetchBlocks stores a prefix of requested, whose first block has the digest
 // expected. It returns their number and the digest of the next lower block.
-func (s *Store) fetchBlocks(requested RecordRange, expected protocol.Digest) (count uint64, parent protocol.Digest, err error) {
+func (c *chainStore) fetchBlocks(requested RecordRange, expected protocol.Digest) (count uint64, parent protocol.Digest, err error) {
 	var ascending [][]byte
-	_, err = s.peers.FetchRecords(s.ctx, requested, func(records [][]byte) error {
-		if s.isUnprovenMismatch(records[0], requested.First, expected) {
+	_, err = c.peers.FetchRecords(c.ctx, requested, func(records [][]byte) error {
+		if c.isUnprovenMismatch(records[0], requested.First, expected) {
 			return ErrUnprovenRequest
 		}
 		ascending, parent = make([][]byte, len(records)), expected
 		for i, record := range records {
-			block, err := s.verifyBlock(record, requested.First-uint64(i), parent)
+			block, err := c.verifyBlock(record, requested.First-uint64(i), parent)
 			if err != nil {
 				return err
 			}
@@ -204,35 +204,35 @@ func (s *Store) fetchBlocks(requested RecordRange, expected protocol.Digest) (co
 		return 0, parent, err
 	}
 	count = uint64(len(ascending))
-	return count, parent, s.checkWrite(s.blocks.table.Repair(requested.First+1-count, ascending...))
+	return count, parent, c.checkWrite(c.blocks.table.Repair(requested.First+1-count, ascending...))
 }
 
 // isUnprovenMismatch reports whether record has a block whose digest is not expected,
 // although it can be the true one: the stored child, which names expected, may be foreign.
-func (s *Store) isUnprovenMismatch(record cryptobyte.String, height uint64, expected protocol.Digest) bool {
+func (c *chainStore) isUnprovenMismatch(record cryptobyte.String, height uint64, expected protocol.Digest) bool {
 	received, err := parseBlockHeader(&record, height)
 	if err != nil || received.Block.ComputeDigest() == expected {
 		return false
 	}
-	if own, err := s.blocks.readHeader(height); err == nil && own.Block.ComputeDigest() == received.Block.ComputeDigest() {
+	if own, err := c.blocks.readHeader(height); err == nil && own.Block.ComputeDigest() == received.Block.ComputeDigest() {
 		return true
 	}
-	return !s.isDigestProven(height, expected)
+	return !c.isDigestProven(height, expected)
 }
 
 // isDigestProven reports whether the stored blocks link digest, as that of the block at height,
 // to the next certificate, which must be valid, or to the last block. It reads at most blocksPerRange blocks.
-func (s *Store) isDigestProven(height uint64, digest protocol.Digest) bool {
+func (c *chainStore) isDigestProven(height uint64, digest protocol.Digest) bool {
 	for range blocksPerRange {
-		if height == s.GetHeight() {
+		if height == c.GetHeight() {
 			return true
 		}
-		child, err := s.blocks.readHeader(height + 1)
+		child, err := c.blocks.readHeader(height + 1)
 		if err != nil || child.Block.Parent != digest {
 			return false
 		}
 		if child.Certificate != nil {
-			return s.peers.VerifyFinalization(child.Block, child.Certificate) == nil
+			return c.peers.VerifyFinalization(child.Block, child.Certificate) == nil
 		}
 		height, digest = height+1, child.Block.ComputeDigest()
 	}
@@ -241,7 +241,7 @@ func (s *Store) isDigestProven(height uint64, digest protocol.Digest) bool {
 
 // verifyBlock checks a peer's record. It drops an invalid certificate, since the
 // digest alone proves the block.
-func (s *Store) verifyBlock(record []byte, height uint64, digest protocol.Digest) (*storedBlock, error) {
+func (c *chainStore) verifyBlock(record []byte, height uint64, digest protocol.Digest) (*storedBlock, error) {
 	block, err := parseBlockRecord(record, height)
 	if err != nil {
 		return nil, err
@@ -252,7 +252,7 @@ func (s *Store) verifyBlock(record []byte, height uint64, digest protocol.Digest
 	if block, err = block.packFrames(); err != nil {
 		return nil, err
 	}
-	if block.Certificate != nil && s.peers.VerifyFinalization(block.Block, block.Certificate) != nil {
+	if block.Certificate != nil && c.peers.VerifyFinalization(block.Block, block.Certificate) != nil {
 		block.Certificate = nil
 	}
 	return block, nil

@@ -147,3 +147,25 @@ func BenchmarkRequestPath(b *testing.B) {
 	b.ReportMetric(time.Since(start).Seconds()*1000, "open-ms")
 	assert.RequireNoError(b, store.Close())
 }
+
+// BenchmarkManySegments times a start and a status, with segments of two blocks. The inventory has verified all of them.
+func BenchmarkManySegments(b *testing.B) {
+	for _, segmentCount := range []uint64{1000, 10_000, 100_000} {
+		b.Run(fmt.Sprint(segmentCount), func(b *testing.B) {
+			sizes := getDefaultLimits()
+			sizes.chainSegmentSize = 2
+			directory, start := buildStoreOfSegments(b, sizes, segmentCount), time.Now()
+			store := openTestStoreWithLimits(b, directory, nil, sizes)
+			startTime := time.Since(start)
+			for number := range segmentCount {
+				segment := segmentID{TableBlocks, number}
+				store.inventory.verified[segment] = store.inventory.statSegment(segment)
+			}
+			for b.Loop() {
+				store.inventory.nextStepTime = time.Time{}
+				store.GetStatus()
+			}
+			b.ReportMetric(startTime.Seconds()*1000, "start-ms")
+		})
+	}
+}

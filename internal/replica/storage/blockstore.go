@@ -37,14 +37,14 @@ type blockStore struct {
 	buffer []byte
 }
 
-func newChainTable(directory string) *durable.Table {
-	return durable.NewTable(filepath.Join(directory, chainDirectory), chainFormat)
+func newChainTable(directory string, segmentSize uint64) *durable.Table {
+	return durable.NewTable(filepath.Join(directory, chainDirectory), chainFormat, segmentSize)
 }
 
 // openBlockStore finds the end of the chain: the last of the intact blocks that
 // extend snapshotBlock. A block that does not is left over from a replaced history.
-func openBlockStore(directory string, cacheBytes int, snapshotBlock *protocol.Block) (*blockStore, error) {
-	s := &blockStore{table: newChainTable(directory)}
+func openBlockStore(table *durable.Table, cacheBytes int, snapshotBlock *protocol.Block) (*blockStore, error) {
+	s := &blockStore{table: table}
 	s.recent.byteLimit = cacheBytes
 	s.last.Store(&protocol.FinalizedBlock{Block: snapshotBlock})
 	if err := s.table.SyncExisting(snapshotBlock.Height); err != nil {

@@ -13,7 +13,7 @@ func (s *Store) getCheckpointPath() string { return filepath.Join(s.directory, "
 // SaveCheckpoint replaces the saved checkpoint, whose encoding the store does not
 // interpret. Failures are reported through GetFailed.
 func (s *Store) SaveCheckpoint(encoded []byte) {
-	_ = s.runWrite(&s.checkpointMutex, func() error {
+	_ = s.runWrite(func() error {
 		return durable.WriteDocument(s.getCheckpointPath(), checkpointFormat, encoded)
 	})
 }

@@ -53,7 +53,7 @@ func TestDamageThatAnOfflineReadFindsIsRepaired(t *testing.T) {
 	assert.CheckErrorText(t, err, "fails its checksum")
 	assert.RequireNoError(t, offline.Close())
 	store := openTestStoreWithPeers(t, directory, peers)
-	if count := store.damage.countRanges(); count != 1 {
+	if count := store.repairer.damage.countRanges(); count != 1 {
 		t.Fatalf("%d ranges are damaged, expected 1", count)
 	}
 	peers.withholdsBlocks.Store(false)

@@ -39,7 +39,7 @@ func TestRangeBelowUnavailableGapIsRetriedHourly(t *testing.T) {
 		store, intact := openStoreWithGap(t)
 		peers := &recoveringPeers{testPeers: intact.testPeers}
 		store.peers = peers
-		store.background.Go(store.repairDamage)
+		store.background.Go(store.repairer.repairDamage)
 		store.CheckBlock(damagedBegin)
 		time.Sleep(time.Minute)
 		for _, height := range []uint64{100, 200} {
@@ -66,17 +66,17 @@ func TestReadDuringAttemptResumesRepair(t *testing.T) {
 		store.CheckBlock(damagedBegin)
 		// These are the steps of attemptRepair, with a failed read before the last one.
 		target := dataRange{blockRange, 0}
-		store.damage.startRepair(target)
-		repairErr := store.repairRange(target)
+		store.repairer.damage.startRepair(target)
+		repairErr := store.chainStore.repairRange(target.number)
 		if !errors.Is(repairErr, errDamagedChild) {
 			t.Fatalf("the attempt returned %v, expected errDamagedChild", repairErr)
 		}
 		damageBlock(t, store.directory, 100)
 		_, _, err := store.ReadBlock(100)
 		assert.CheckErrorText(t, err, "fails its checksum")
-		store.damage.finishRepair(target, repairErr)
+		store.repairer.damage.finishRepair(target, repairErr)
 
-		store.background.Go(store.repairDamage)
+		store.background.Go(store.repairer.repairDamage)
 		time.Sleep(time.Minute)
 		requireBlockState(t, store, 100, true)
 	})

@@ -34,7 +34,7 @@ type Record struct {
 // entry has an attachment. The entries are readable at once, but it leaves hashing
 // and writing them to the first read that needs them.
 func (s *Store) AppendEntries(height uint64, envelopePosition int, entries []Entry) error {
-	return s.runWrite(&s.writeMutex, func() error {
+	return s.runWrite(func() error {
 		if err := s.appendEntries(height, envelopePosition, entries); err != nil {
 			return fmt.Errorf("append entries of envelope %d of block %d: %w", envelopePosition, height, err)
 		}
@@ -95,44 +95,6 @@ func (s *Store) appendEntries(height uint64, envelopePosition int, entries []Ent
 	return nil
 }
 
-// GetSize returns the number of entries.
-func (s *Store) GetSize() uint64 { return s.tree.queuedSize.Load() }
-
-// extendTree returns a head that covers the first size entries, or all if there are
-// fewer. If it fails, the store stops, and the head is an older one.
-func (s *Store) extendTree(size uint64) (*treeHead, error) {
-	if head := s.tree.head.Load(); head.size >= min(size, s.GetSize()) {
-		return head, nil
-	}
-	err := s.runWrite(&s.treeMutex, s.tree.hashQueuedLeaves)
-	return s.tree.head.Load(), err
-}
-
-// GetTreeHead returns the number of entries and their RFC 6962 root hash. A store
-// that has stopped may return those of a prefix.
-func (s *Store) GetTreeHead() (size uint64, root [32]byte) {
-	head, _ := s.extendTree(s.GetSize()) // GetFailed reports the error.
-	return head.size, head.root
-}
-
-func (s *Store) readLeaf(index uint64) (*leaf, error) {
-	head, err := s.extendTree(index + 1)
-	if err != nil {
-		return nil, err
-	}
-	found, err := head.readLeaf(index)
-	return found, s.checkLogRead(index, err)
-}
-
-// ReadEntry returns the entry at index.
-func (s *Store) ReadEntry(index uint64) ([]byte, error) {
-	found, err := s.readLeaf(index)
-	if err != nil {
-		return nil, err
-	}
-	return found.data, nil
-}
-
 // SaltedEntry is a stored entry and, if it is a request, its salt.
 type SaltedEntry struct {
 	Entry, Salt []byte
@@ -143,19 +105,6 @@ func (l *leaf) getSaltedEntry() SaltedEntry {
 		return SaltedEntry{l.data, l.secret}
 	}
 	return SaltedEntry{Entry: l.data}
-}
-
-// ReadSaltedEntries returns the entries at indexes with their salts. It needs no message.
-func (s *Store) ReadSaltedEntries(indexes []uint64) ([]SaltedEntry, error) {
-	entries := make([]SaltedEntry, len(indexes))
-	for i, index := range indexes {
-		found, err := s.readLeaf(index)
-		if err != nil {
-			return nil, err
-		}
-		entries[i] = found.getSaltedEntry()
-	}
-	return entries, nil
 }
 
 // ReadRecords returns the entries at indexes with their attachments. For a
@@ -192,43 +141,4 @@ func (s *Store) readOpening(opening locator) ([]byte, error) {
 		return nil, fmt.Errorf("envelope %d of block %d has %d bytes, expected at least %d", opening.position, opening.height, len(envelope), end)
 	}
 	return envelope[opening.offset:end:end], nil
-}
-
-func (s *Store) readAttachment(index uint64, digest []byte) ([]byte, error) {
-	attachment, err := s.attachments.Read(index)
-	if err != nil {
-		return nil, err
-	}
-	return attachment, verifyAttachment(index, attachment, digest)
-}
-
-func verifyAttachment(index uint64, attachment, digest []byte) error {
-	if actual := sha256.Sum256(attachment); !bytes.Equal(actual[:], digest) {
-		return durable.NewCorruptError("attachment of entry %d does not match its digest", index)
-	}
-	return nil
-}
-
-// WaitForRoot returns the root of the tree of size entries. If that depends on damaged data, it waits for the repair.
-func (s *Store) WaitForRoot(size uint64) ([32]byte, error) {
-	for {
-		root, err := s.ReadSubtreeHash(0, size)
-		if err == nil {
-			return root, nil
-		}
-		if err := s.waitForRepair(err); err != nil {
-			return root, err
-		}
-	}
-}
-
-// ReadSubtreeHash returns the RFC 6962 hash of the entries [begin, end), which
-// must be a node of the tree of some size up to GetSize.
-func (s *Store) ReadSubtreeHash(begin, end uint64) ([32]byte, error) {
-	head, err := s.extendTree(end)
-	if err != nil {
-		return [32]byte{}, err
-	}
-	hash, err := head.readSubtreeHash(begin, end)
-	return hash, s.checkLogRead(end-1, err)
 }

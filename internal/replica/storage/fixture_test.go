@@ -24,11 +24,15 @@ import (
 	"github.com/purlane/custody/test/assert"
 )
 
+const segmentEnd, retainedBlockCount = 4 * blocksPerRange, 4 * blocksPerRange
+
 // testLimits make a few thousand entries span many runs and evictions.
 var testLimits = limits{
-	blockCacheBytes: 16 << 10,
-	cacheSlots:      2,
-	ids:             idindex.Limits{MemtablePairs: 256, UnpartitionedRunPairs: 600, FilterBytes: 1 << 20},
+	chainSegmentSize: segmentEnd, retainedBlockCount: retainedBlockCount, snapshotScrubInterval: 10 * time.Second,
+	filesPerInventoryStep: 100,
+	blockCacheBytes:       16 << 10,
+	cacheSlots:            2,
+	ids:                   idindex.Limits{MemtablePairs: 256, UnpartitionedRunPairs: 600, FilterBytes: 1 << 20},
 }
 
 var testOwner = Owner{protocol.Digest{1}, 1}
@@ -40,11 +44,22 @@ func openTestStore(t testing.TB, directory string) *Store {
 
 func openTestStoreWithPeers(t testing.TB, directory string, peers Peers) *Store {
 	t.Helper()
-	store, err := openWithLimits(t.Context(), directory, testOwner, peers, nil, slog.New(slog.DiscardHandler), nil, testLimits)
+	return openTestStoreWithLimits(t, directory, peers, testLimits)
+}
+
+func openTestStoreWithLimits(t testing.TB, directory string, peers Peers, sizes limits) *Store {
+	t.Helper()
+	store, err := openWithLimits(t.Context(), directory, Options{Owner: testOwner, Peers: peers, Logger: slog.New(slog.DiscardHandler)}, sizes)
 	assert.RequireNoError(t, err)
 	t.Cleanup(func() { _ = store.Close() })
 	assert.RequireNoError(t, store.Start())
 	return store
+}
+
+func newTestChainTable(directory string) *durable.Table { return newChainTable(directory, segmentEnd) }
+
+func archiveTestStore(t testing.TB, directory string, options ArchiveOptions) (ArchiveSummary, error) {
+	return archiveWithLimits(t.Context(), directory, options, testLimits)
 }
 
 // setFingerprintKey gives the new store in directory a known key.
@@ -275,8 +290,8 @@ func flipBit(t testing.TB, path string, offset int64) {
 // damageBlock flips a bit of the offset in the block's slot.
 func damageBlock(t testing.TB, directory string, height uint64) {
 	const slotSize = 12
-	path := getSegmentPath(directory, chainDirectory, int(height/durable.SegmentRecordCount))
-	flipBit(t, path, durable.HeaderSize+int64(height%durable.SegmentRecordCount)*slotSize+7)
+	path := getSegmentPath(directory, chainDirectory, int(height/segmentEnd))
+	flipBit(t, path, durable.HeaderSize+int64(height%segmentEnd)*slotSize+7)
 }
 
 func getSegmentPath(directory, table string, number int) string {

@@ -35,16 +35,16 @@ func openStoreWithGap(t *testing.T) (*Store, *gapPeers) {
 	for height := uint64(damagedBegin); height < damagedEnd; height++ {
 		damageBlock(t, directory, height)
 	}
-	store := assert.RequireValue(openWithLimits(t.Context(), directory, testOwner, peers, nil, slog.New(slog.DiscardHandler), nil, testLimits))
+	store := assert.RequireValue(openWithLimits(t.Context(), directory, Options{Owner: testOwner, Peers: peers, Logger: slog.New(slog.DiscardHandler)}, testLimits))
 	t.Cleanup(func() { _ = store.Close() })
 	return store, peers
 }
 
 // attemptRepairs makes up to attemptCount attempts without their delays, and returns their ranges.
 func attemptRepairs(store *Store, attemptCount int) (attempted []dataRange) {
-	for target, _, found := store.damage.selectRange(); found && len(attempted) < attemptCount; target, _, found = store.damage.selectRange() {
-		store.damage.startRepair(target)
-		store.attemptRepair(target)
+	for target, _, found := store.repairer.damage.selectRange(); found && len(attempted) < attemptCount; target, _, found = store.repairer.damage.selectRange() {
+		store.repairer.damage.startRepair(target)
+		store.repairer.attemptRepair(target)
 		attempted = append(attempted, target)
 	}
 	return attempted
@@ -54,14 +54,14 @@ func TestOnlyHighestRangeOfUnavailableGapIsRetried(t *testing.T) {
 	t.Parallel()
 	store, peers := openStoreWithGap(t)
 	peers.refusedHeight = damagedEnd - 1
-	assert.RequireNoError(t, store.scrubRanges(skipThrottling))
-	attemptRepairs(store, store.damage.countRanges())
+	assert.RequireNoError(t, store.scrubber.scrubRanges(skipThrottling))
+	attemptRepairs(store, store.repairer.damage.countRanges())
 	expected := dataRange{blockRange, damagedEnd / blocksPerRange}
 	if retried := attemptRepairs(store, 5); !slices.Equal(retried, slices.Repeat([]dataRange{expected}, 5)) {
 		t.Errorf("the retried ranges are %v, expected only %v", retried, expected)
 	}
 	peers.refusedHeight = 0
-	attemptRepairs(store, store.damage.countRanges())
+	attemptRepairs(store, store.repairer.damage.countRanges())
 	assert.RequireNoError(t, store.verifyBlocks(1, foreignEnd, skipThrottling))
 }
 
@@ -116,7 +116,7 @@ func restoreBelowForeignChild(t *testing.T, isDamaged bool) error {
 	if isDamaged {
 		damageBlock(t, directory, foreignBegin-1)
 	}
-	store := assert.RequireValue(openWithLimits(t.Context(), directory, testOwner, honestPeers{peers}, nil, slog.New(slog.DiscardHandler), nil, testLimits))
+	store := assert.RequireValue(openWithLimits(t.Context(), directory, Options{Owner: testOwner, Peers: honestPeers{peers}, Logger: slog.New(slog.DiscardHandler)}, testLimits))
 	t.Cleanup(func() { _ = store.Close() })
 	_, err := store.restoreBlocks(foreignBegin-1, foreignBegin)
 	return err

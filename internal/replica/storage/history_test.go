@@ -3,13 +3,13 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/purlane/custody/internal/platform/durable/durabletest"
 	"github.com/purlane/custody/test/assert"
@@ -151,9 +151,10 @@ func TestSnapshotReplacesForgedHistory(t *testing.T) {
 }
 
 func TestDamagedSnapshotsOfRunningStoreAreRepaired(t *testing.T) {
-	t.Parallel() // It waits for snapshotScrubInterval.
-	directory := newTestChain(23, 30).buildStoreWithSnapshots(t)
-	store := openTestStoreWithPeers(t, directory, newTestPeers(t, nil))
+	t.Parallel()
+	directory, sizes := newTestChain(23, 30).buildStoreWithSnapshots(t), testLimits
+	sizes.snapshotScrubInterval = time.Second
+	store := openTestStoreWithLimits(t, directory, newTestPeers(t, nil), sizes)
 	snapshots := store.ListSnapshots()
 	flipBit(t, getSnapshotPath(directory, 20), 40)
 	flipBit(t, getSnapshotPath(directory, 30), 40)
@@ -184,8 +185,7 @@ func TestCheckFilesReportsDamageThatOpenTolerates(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			directory := copyDirectory(t, intact)
 			flipBit(t, filepath.Join(directory, test.path), test.offset)
-			store := assert.RequireValue(Open(directory, slog.New(slog.DiscardHandler), nil))
-			defer store.Close()
+			store := openTestStore(t, directory)
 			assert.CheckErrorText(t, store.CheckFiles(t.Context()), test.expected)
 		})
 	}
@@ -226,7 +226,7 @@ func buildStoreWithForeignBlocks(t *testing.T) (string, *testPeers) {
 	}
 	directory := buildChain(1)
 	peers := newTestPeers(t, openTestStore(t, copyDirectory(t, directory)))
-	table, foreign := newChainTable(directory), newChainTable(buildChain(2))
+	table, foreign := newTestChainTable(directory), newTestChainTable(buildChain(2))
 	for height := uint64(foreignBegin); height < foreignEnd; height++ {
 		assert.RequireNoError(t, table.Put(height, assert.RequireValue(foreign.Read(height))))
 	}
@@ -260,7 +260,7 @@ func TestDamagedForeignBlockIsReplaced(t *testing.T) {
 			t.Parallel()
 			directory, peers := buildStoreWithForeignBlocks(t)
 			skipScrubPass(t, directory)
-			table := newChainTable(directory)
+			table := newTestChainTable(directory)
 			assert.RequireNoError(t, errors.Join(table.Put(height, []byte("damaged")), table.Close()))
 			store := openTestStoreWithPeers(t, directory, peers)
 			store.CheckBlock(foreignEnd - 1)
@@ -277,8 +277,8 @@ func TestRestartResumesReplacementOfForeignBlocks(t *testing.T) {
 	// Without its background tasks, the store leaves the files of one that was killed after one repair.
 	store, highest := openTestStore(t, directory), dataRange{blockRange, foreignEnd / blocksPerRange}
 	store.peers = peers
-	store.damage.addRange(highest)
-	assert.RequireNoError(t, errors.Join(store.repairRange(highest), store.Close()))
+	store.repairer.damage.addRange(highest)
+	assert.RequireNoError(t, errors.Join(store.chainStore.repairRange(highest.number), store.Close()))
 	waitForReplacedBlocks(t, openTestStoreWithPeers(t, directory, peers))
 }
 
@@ -293,7 +293,7 @@ func TestDirectoriesDeletedUnderRunningStoreAreRestored(t *testing.T) {
 		assert.RequireNoError(t, store.repairSnapshots())
 		store.SaveSnapshot(4, encodeTestState(4))
 		waitUntil(t, func() error { return checkSnapshotIsListed(store, 4) })
-		assert.RequireNoError(t, store.scrubRanges(skipThrottling))
+		assert.RequireNoError(t, store.scrubber.scrubRanges(skipThrottling))
 		waitForRepairs(t, store)
 		assert.RequireNoError(t, store.Close())
 		assert.RequireNoError(t, chain.compareStore(t, openTestStore(t, directory), 4))

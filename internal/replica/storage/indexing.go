@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,9 +22,50 @@ const (
 	sampledPairCount = 256
 )
 
+// requestIndex finds the entry of a request ID. It keeps ids in step with the log, and
+// confirms each candidate of ids against its entry.
+type requestIndex struct {
+	*environment
+	repairer     *repairer
+	log          *logStore
+	ids          *idindex.Index
+	probePermits chan struct{}
+	// canonicalKeysBegin is the index after the rules entry of block version 5, or 0 while there is none.
+	// The writer sets it before that entry is readable, and each later snapshot holds it.
+	canonicalKeysBegin atomic.Uint64
+	// needsIndexScrub is set while only the previous process knew which run of the index is
+	// damaged. After Open it belongs to repairRange.
+	needsIndexScrub bool
+}
+
+func (x *requestIndex) checkIndexRead(err error) error {
+	return x.repairer.checkRead(dataRange{kind: indexRange}, err)
+}
+
+// countRanges is 1, because ids tracks its damaged runs itself.
+func (x *requestIndex) countRanges() uint64 { return 1 }
+
+func (x *requestIndex) verifyRange(_ uint64, throttle throttleFunc) error {
+	return x.ids.Scrub(x.ctx, throttle)
+}
+
+// repairRange relies on Index.Repair to read back what it writes.
+func (x *requestIndex) repairRange(uint64) error {
+	if x.needsIndexScrub {
+		if err := x.ids.Scrub(x.ctx, skipThrottling); err != nil && !errors.Is(err, ErrCorrupt) {
+			return err
+		}
+		x.needsIndexScrub = false
+	}
+	// Most cores are left to the live requests.
+	return x.ids.Repair(x.ctx, func(begin, end uint64, visit func([]idindex.Pair, uint64) error) error {
+		return x.scanPairs(1+runtime.GOMAXPROCS(0)/4, begin, end, visit)
+	})
+}
+
 // scanPairs is an idindex.Scanner that reads workerCount ranges at a time.
-func (s *Store) scanPairs(workerCount int, begin, end uint64, visit func(pairs []idindex.Pair, end uint64) error) error {
-	workers, ctx := errgroup.WithContext(s.ctx)
+func (x *requestIndex) scanPairs(workerCount int, begin, end uint64, visit func(pairs []idindex.Pair, end uint64) error) error {
+	workers, ctx := errgroup.WithContext(x.ctx)
 	workers.SetLimit(workerCount)
 	// Each worker calls visit once the previous one has closed its channel.
 	lastVisited := make(chan struct{})
@@ -32,7 +75,7 @@ func (s *Store) scanPairs(workerCount int, begin, end uint64, visit func(pairs [
 		previousVisited, visited := lastVisited, make(chan struct{})
 		lastVisited = visited
 		workers.Go(func() error {
-			pairs, err := s.readPairs(ctx, rangeBegin, rangeEnd)
+			pairs, err := x.readPairs(ctx, rangeBegin, rangeEnd)
 			if err != nil {
 				return err
 			}
@@ -48,23 +91,23 @@ func (s *Store) scanPairs(workerCount int, begin, end uint64, visit func(pairs [
 			return err
 		})
 	}
-	return errors.Join(workers.Wait(), s.ctx.Err())
+	return errors.Join(workers.Wait(), x.ctx.Err())
 }
 
 // readPairs returns the pairs of all entries [begin, end), or fails.
-func (s *Store) readPairs(ctx context.Context, begin, end uint64) ([]idindex.Pair, error) {
-	return s.readPairsWithPeers(ctx, s.peers, begin, end)
+func (x *requestIndex) readPairs(ctx context.Context, begin, end uint64) ([]idindex.Pair, error) {
+	return x.readPairsWithPeers(ctx, x.peers, begin, end)
 }
 
-func (s *Store) readPairsWithPeers(ctx context.Context, peers Peers, begin, end uint64) ([]idindex.Pair, error) {
+func (x *requestIndex) readPairsWithPeers(ctx context.Context, peers Peers, begin, end uint64) ([]idindex.Pair, error) {
 	pairs, entryCount := make([]idindex.Pair, 0, end-begin), uint64(0)
-	scan := logScan{ctx: ctx, store: s, peers: peers, visitEntry: func(index uint64, entry []byte) {
+	scan := logScan{ctx: ctx, log: x.log, peers: peers, visitEntry: func(index uint64, entry []byte) {
 		if index < begin || index >= end {
 			return
 		}
 		entryCount++
 		if id := receipt.ParseRequestID(entry); id != nil {
-			pairs = append(pairs, idindex.Pair{Fingerprint: s.computeEntryFingerprint(index, id), Index: index})
+			pairs = append(pairs, idindex.Pair{Fingerprint: x.computeEntryFingerprint(index, id), Index: index})
 		}
 	}}
 	if err := scan.scanEntries(begin, end); err != nil {
@@ -76,43 +119,43 @@ func (s *Store) readPairsWithPeers(ctx context.Context, peers Peers, begin, end 
 	return pairs, nil
 }
 
-func (s *Store) getIndexTreeHead() idindex.TreeHead {
-	size, root := s.GetTreeHead()
+func (x *requestIndex) getIndexTreeHead() idindex.TreeHead {
+	size, root := x.log.GetTreeHead()
 	return idindex.TreeHead{Size: size, Root: root}
 }
 
 // verifyIndexHistory clears the index unless the log from which it was built is a
 // prefix of the store's. It is none if a snapshot has replaced a forged history.
-func (s *Store) verifyIndexHistory() error {
-	indexed := s.ids.GetTreeHead()
-	if indexed.Size == 0 || indexed == s.getIndexTreeHead() {
+func (x *requestIndex) verifyIndexHistory() error {
+	indexed := x.ids.GetTreeHead()
+	if indexed.Size == 0 || indexed == x.getIndexTreeHead() {
 		return nil
 	}
 	// The root of a size needs only the records that contain its last entry.
-	scan := logScan{ctx: s.ctx, store: s, peers: s.peers}
+	scan := logScan{ctx: x.ctx, log: x.log, peers: x.peers}
 	if err := scan.scanEntries(indexed.Size-1, indexed.Size); err != nil {
 		return err
 	}
-	root, err := s.ReadSubtreeHash(0, indexed.Size)
+	root, err := x.log.ReadSubtreeHash(0, indexed.Size)
 	if err != nil || root == indexed.Root {
 		return err
 	}
-	s.logger.Error("discarding the request ID index, which was built from another log", "tree_size", indexed.Size)
-	return s.checkWrite(s.ids.Clear())
+	x.logger.Error("discarding the request ID index, which was built from another log", "tree_size", indexed.Size)
+	return x.checkWrite(x.ids.Clear())
 }
 
 // verifyUnsaltedRuns clears the index if a run of version 2 lacks one of its last pairs. It is
 // then a file of another index, or of another log under a manifest that names none.
-func (s *Store) verifyUnsaltedRuns() error {
-	for _, covered := range s.ids.ListUnsaltedRanges() {
-		missingCount, err := s.countUnindexedSamples(covered)
+func (x *requestIndex) verifyUnsaltedRuns() error {
+	for _, covered := range x.ids.ListUnsaltedRanges() {
+		missingCount, err := x.countUnindexedSamples(covered)
 		if err != nil && !errors.Is(err, ErrCorrupt) {
 			return err
 		}
 		if missingCount > 0 {
-			s.logger.Error("discarding the request ID index, which lacks logged IDs", "from_index", covered.Begin, "to_index", covered.End)
-			s.discardedFiles = errors.Join(s.discardedFiles, durable.NewCorruptError("the request ID index lacked IDs of the entries [%d, %d)", covered.Begin, covered.End))
-			return s.checkWrite(s.ids.Clear())
+			x.logger.Error("discarding the request ID index, which lacks logged IDs", "from_index", covered.Begin, "to_index", covered.End)
+			x.discardedFiles = errors.Join(x.discardedFiles, durable.NewCorruptError("the request ID index lacked IDs of the entries [%d, %d)", covered.Begin, covered.End))
+			return x.checkWrite(x.ids.Clear())
 		}
 	}
 	return nil
@@ -120,12 +163,12 @@ func (s *Store) verifyUnsaltedRuns() error {
 
 // countUnindexedSamples looks up the last requests of covered. It does not wait for peers,
 // and passes over damaged entries.
-func (s *Store) countUnindexedSamples(covered idindex.Range) (missingCount int, err error) {
+func (x *requestIndex) countUnindexedSamples(covered idindex.Range) (missingCount int, err error) {
 	var pairs []idindex.Pair
 	for end := covered.End; end > covered.Begin && len(pairs) < sampledPairCount && covered.End-end < entriesPerRange; {
 		begin := end - min(end-covered.Begin, sampledPairCount)
-		sample, err := s.readPairsWithPeers(s.ctx, nil, begin, end)
-		if err != nil && !errors.Is(s.checkLogRead(begin, err), ErrCorrupt) {
+		sample, err := x.readPairsWithPeers(x.ctx, nil, begin, end)
+		if err != nil && !errors.Is(x.log.checkLogRead(begin, err), ErrCorrupt) {
 			return 0, err
 		}
 		pairs, end = append(pairs, sample...), begin
@@ -134,9 +177,9 @@ func (s *Store) countUnindexedSamples(covered idindex.Range) (missingCount int, 
 	for i, pair := range pairs {
 		fingerprints[i] = pair.Fingerprint
 	}
-	candidates, _, err := s.ids.SearchRuns(fingerprints)
+	candidates, _, err := x.ids.SearchRuns(fingerprints)
 	if err != nil {
-		return 0, s.checkIndexRead(err)
+		return 0, x.checkIndexRead(err)
 	}
 	for i, pair := range pairs {
 		if !slices.Contains(candidates, idindex.Candidate{Position: i, Index: pair.Index}) {
@@ -148,32 +191,32 @@ func (s *Store) countUnindexedSamples(covered idindex.Range) (missingCount int, 
 
 // completeIndex indexes the entries that the index lacks, and so fetches them.
 // The end of the index is the point from which an interrupted sync resumes.
-func (s *Store) completeIndex() error {
-	if err := s.retryUntilDone("compare the request ID index with the log", s.verifyIndexHistory); err != nil {
+func (x *requestIndex) completeIndex() error {
+	if err := x.retryUntilDone("compare the request ID index with the log", x.verifyIndexHistory); err != nil {
 		return err
 	}
-	if err := s.verifyUnsaltedRuns(); err != nil {
+	if err := x.verifyUnsaltedRuns(); err != nil {
 		return err
 	}
-	s.ids.RecordTreeHead(s.getIndexTreeHead())
-	size := s.GetSize()
-	if s.ids.GetEnd() >= size {
+	x.ids.RecordTreeHead(x.getIndexTreeHead())
+	size := x.log.GetSize()
+	if x.ids.GetEnd() >= size {
 		return nil
 	}
-	s.logger.Info("verifying and indexing the entries of the snapshot", "from_index", s.ids.GetEnd(), "tree_size", size)
-	if err := s.syncEntries(s.ids.GetEnd(), size); err != nil {
+	x.logger.Info("verifying and indexing the entries of the snapshot", "from_index", x.ids.GetEnd(), "tree_size", size)
+	if err := x.log.syncEntries(x.ids.GetEnd(), size); err != nil {
 		return err
 	}
-	err := s.retryUntilDone("complete the log", func() error {
+	err := x.retryUntilDone("complete the log", func() error {
 		// Fetching the small upper levels first saves each range two round trips.
-		scan := logScan{ctx: s.ctx, store: s, peers: s.peers}
-		if err := scan.scanLevels(2, s.ids.GetEnd(), size); err != nil {
+		scan := logScan{ctx: x.ctx, log: x.log, peers: x.peers}
+		if err := scan.scanLevels(2, x.ids.GetEnd(), size); err != nil {
 			return err
 		}
-		return s.scanPairs(syncWorkerCount, s.ids.GetEnd(), size, s.ids.Insert)
+		return x.scanPairs(syncWorkerCount, x.ids.GetEnd(), size, x.ids.Insert)
 	})
 	if err != nil {
 		return err
 	}
-	return s.ids.Freeze()
+	return x.ids.Freeze()
 }

@@ -55,7 +55,7 @@ func TestStoreWithoutOldSegmentIsNotComplete(t *testing.T) {
 		"removal":    os.Remove,
 		"truncation": func(path string) error { return os.Truncate(path, assert.RequireValue(os.Stat(path)).Size()-1) },
 		"interrupted repair": func(path string) error {
-			table := durable.NewTable(filepath.Dir(path), chainFormat)
+			table := durable.NewTable(filepath.Dir(path), chainFormat, segmentEnd)
 			record, err := table.Read(12)
 			return errors.Join(err, os.Remove(path), table.Put(12, record), table.Close())
 		},
@@ -120,10 +120,50 @@ func TestRestartResumesRepairOfIndex(t *testing.T) {
 	flipBit(t, filepath.Join(directory, listFiles(t, directory, ".run")[0]), 1030)
 	store := openTestStore(t, directory)
 	assert.CheckErrorText(t, store.checkIndexRead(store.CheckFiles(t.Context())), "fails its checksum")
-	assert.RequireNoError(t, errors.Join(store.saveDamage(), store.Close()))
+	assert.RequireNoError(t, errors.Join(store.repairer.saveDamage(), store.Close()))
 	store = openTestStoreWithPeers(t, directory, peers)
 	waitForCompleteness(t, store, true)
 	assert.RequireNoError(t, store.CheckFiles(t.Context()))
+}
+
+// buildStoreOfSegments returns a closed store with segmentCount segments of empty blocks.
+func buildStoreOfSegments(t testing.TB, sizes limits, segmentCount uint64) (directory string) {
+	store := openTestStoreWithLimits(t, t.TempDir(), nil, sizes)
+	for height := uint64(1); height < segmentCount*sizes.chainSegmentSize; height++ {
+		block := newEmptyBlock(height)
+		block.Block.Parent = store.blocks.last.Load().Block.ComputeDigest()
+		assert.RequireNoError(t, store.AppendBlock(block, nil))
+		if height%(100*sizes.chainSegmentSize) == 0 {
+			assert.RequireValue(store.SyncBlocks()) // This closes the full segments.
+		}
+	}
+	store.SaveSnapshot(store.GetHeight(), nil)
+	assert.RequireNoError(t, store.Close())
+	return store.directory
+}
+
+func TestStatusOfLongStoreExaminesOnlySomeSegments(t *testing.T) {
+	t.Parallel()
+	const segmentCount, stepCount = 20, 4
+	sizes := testLimits
+	sizes.chainSegmentSize, sizes.filesPerInventoryStep = 16, segmentCount/stepCount
+	store := openTestStoreWithLimits(t, buildStoreOfSegments(t, sizes, segmentCount), nil, sizes)
+	requireIncomplete(t, store)
+	waitForCompleteness(t, store, true)
+	for range 2 * stepCount {
+		if status := store.GetStatus(); !status.IsComplete {
+			t.Fatalf("the status is %+v during a pass that finds no change, expected a complete store", status)
+		}
+	}
+	for store.inventory.pass.isRunning {
+		store.GetStatus()
+	}
+	assert.RequireNoError(t, os.Remove(getSegmentPath(store.directory, chainDirectory, segmentCount-2)))
+	for step := 1; step <= 3*stepCount; step++ {
+		if actual, expected := store.GetStatus().IsComplete, step < stepCount; actual != expected {
+			t.Fatalf("IsComplete is %t at status %d after the removal of a segment, expected %t", actual, step, expected)
+		}
+	}
 }
 
 func TestSegmentsThatPeersArchivedNeedNoInventory(t *testing.T) {
@@ -157,7 +197,7 @@ func TestUnstartedStoreWithoutOldSegmentIsNotComplete(t *testing.T) {
 	t.Parallel()
 	directory := newTestChain(1, 12).buildStore(t, 12)
 	assert.RequireNoError(t, os.Remove(getSegmentPath(directory, chainDirectory, 0)))
-	store := assert.RequireValue(openWithLimits(t.Context(), directory, testOwner, nil, nil, slog.New(slog.DiscardHandler), nil, testLimits))
+	store := assert.RequireValue(openWithLimits(t.Context(), directory, Options{Owner: testOwner, Logger: slog.New(slog.DiscardHandler)}, testLimits))
 	defer store.Close()
 	if status := store.GetStatus(); status.IsComplete || status.DamagedRangeCount != 1 {
 		t.Errorf("the status is %+v, expected an incomplete store with 1 damaged range", status)
@@ -193,7 +233,7 @@ func openStoreBeforeBackfill(t *testing.T) (*Store, *backfillPeers) {
 	}
 	assert.RequireNoError(t, InstallSnapshot(directory, (&snapshot{block: source.blocks.last.Load().Block}).marshalFields()))
 	peers := &backfillPeers{newTestPeers(t, source), height + 1, segmentEnd - 1, errors.New("no party has the data")}
-	store := assert.RequireValue(openWithLimits(t.Context(), directory, testOwner, peers, nil, slog.New(slog.DiscardHandler), nil, testLimits))
+	store := assert.RequireValue(openWithLimits(t.Context(), directory, Options{Owner: testOwner, Peers: peers, Logger: slog.New(slog.DiscardHandler)}, testLimits))
 	t.Cleanup(func() { _ = store.Close() })
 	store.completeAttachmentList(0)
 	return store, peers
@@ -250,7 +290,7 @@ func TestUnreadableSegmentIsLogged(t *testing.T) {
 	t.Parallel()
 	directory := newTestChain(1, 12).buildStore(t, 12)
 	var output strings.Builder
-	store := assert.RequireValue(Open(directory, slog.New(slog.NewTextHandler(&output, nil)), nil))
+	store := assert.RequireValue(openOffline(directory, Options{Logger: slog.New(slog.NewTextHandler(&output, nil))}, testLimits))
 	path, laterFormat := getSegmentPath(directory, "attachments", 0), durable.Format{Magic: attachmentsFormat.Magic, Version: 2}
 	editFile(t, path, func([]byte) []byte { return laterFormat.EncodeHeader(0) })
 	requireIncomplete(t, store)
@@ -264,12 +304,12 @@ func TestForeignSegmentBelowGapIsNotVerified(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	writeArchivableStore(t, directory)
-	store, table := openTestStore(t, directory), newChainTable(directory)
+	store, table := openTestStore(t, directory), newTestChainTable(directory)
 	child := assert.RequireValue(table.Read(segmentEnd))
 	foreign := &storedBlock{FinalizedBlock: newEmptyBlock(segmentEnd - 1)}
 	assert.RequireNoError(t, errors.Join(table.Put(segmentEnd-1, assert.RequireValue(foreign.marshalRecord())), table.RemoveSegment(1)))
 	assert.RequireNoError(t, store.progress.saveProgress(func(p *progress) { p.MissingBegin, p.MissingEnd = 0, 0 }))
-	assert.CheckErrorText(t, store.checkChainSegment(0), "00000001.segment")
+	assert.CheckErrorText(t, store.inventory.checkChainSegment(0), "00000001.segment")
 	assert.RequireNoError(t, errors.Join(table.Put(segmentEnd, child), table.Close()))
-	assert.CheckErrorText(t, store.checkChainSegment(0), "block 65535 is not the parent")
+	assert.CheckErrorText(t, store.inventory.checkChainSegment(0), "block 4095 is not the parent")
 }

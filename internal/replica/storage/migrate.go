@@ -25,7 +25,7 @@ const maxStreamHeaderSize = 1 << 20
 // migrateStreams converts a store of the first layout to one with blocks and no
 // snapshot. The old blocks are removed only once the new ones are durable, so a
 // crash at any step leaves a store that it can convert again.
-func migrateStreams(directory string, logger *slog.Logger) error {
+func migrateStreams(directory string, segmentSize uint64, logger *slog.Logger) error {
 	stream := &streamReader{directory: filepath.Join(directory, "blocks")}
 	files, err := os.ReadDir(stream.directory)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -35,7 +35,7 @@ func migrateStreams(directory string, logger *slog.Logger) error {
 	}
 	stream.segmentCount = int64(len(files))
 	logger.Info("converting the store to the current layout")
-	table := newChainTable(directory)
+	table := newChainTable(directory, segmentSize)
 	defer table.Close()
 	defer stream.closeSegment()
 	height, cause := convertBlocks(bufio.NewReaderSize(stream, 1<<20), table)
@@ -72,7 +72,7 @@ func convertBlocks(stream *bufio.Reader, table *durable.Table) (height uint64, e
 		if err == nil {
 			err = table.Put(height+1, record)
 		}
-		if err == nil && height%durable.SegmentRecordCount == 0 {
+		if err == nil && height%table.GetSegmentSize() == 0 {
 			err = table.Sync() // This closes the full segments.
 		}
 		if err != nil {

@@ -1,12 +1,13 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,16 +16,40 @@ import (
 	"github.com/purlane/custody/internal/replica/storage/idindex"
 )
 
-// limits are the sizes of caches and buffers.
+// SegmentSize is the number of records in one file of a table. It is part of the stored format.
+const SegmentSize = 1 << 16
+
+// limits are the sizes and intervals of a store, which tests lower.
 type limits struct {
-	blockCacheBytes int
+	// chainSegmentSize is a multiple of blocksPerRange.
+	chainSegmentSize, retainedBlockCount uint64
+	// filesPerInventoryStep bounds the files that one status examines.
+	filesPerInventoryStep int
+	// snapshotScrubInterval is short, because a start depends on the snapshots and a pass of the scrubber can take days.
+	snapshotScrubInterval time.Duration
+	blockCacheBytes       int
 	// cacheSlots is the capacity of the caches of recent chunks and of each level's branches.
 	cacheSlots int
 	ids        idindex.Limits
 }
 
 func getDefaultLimits() limits {
-	return limits{blockCacheBytes: 16 << 20, cacheSlots: 8192, ids: idindex.GetDefaultLimits()}
+	return limits{
+		chainSegmentSize: SegmentSize, retainedBlockCount: RetainedBlockCount, snapshotScrubInterval: 10 * time.Second,
+		filesPerInventoryStep: 2048, blockCacheBytes: 16 << 20, cacheSlots: 8192, ids: idindex.GetDefaultLimits(),
+	}
+}
+
+// Options are the arguments of OpenWithPeers. Metrics may be nil.
+type Options struct {
+	Owner Owner
+	Peers Peers
+	// IsForeignState, unless nil, reports whether the state in a snapshot is of another cluster.
+	IsForeignState func(state []byte) bool
+	// FilterBytes is the memory for the filters of the request ID index, or 0 for half of the machine's or cgroup's.
+	FilterBytes uint64
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
 }
 
 // GetDirectory returns the directory of the store in a replica's data directory.
@@ -33,7 +58,11 @@ func GetDirectory(dataDirectory string) string { return filepath.Join(dataDirect
 // Open opens the store in directory for offline use: it is OpenWithPeers and
 // Start for a store that can neither fetch nor repair anything.
 func Open(directory string, logger *slog.Logger, metrics prometheus.Registerer) (*Store, error) {
-	s, err := OpenWithPeers(context.Background(), directory, Owner{}, nil, nil, logger, metrics)
+	return openOffline(directory, Options{Logger: logger, Metrics: metrics}, getDefaultLimits())
+}
+
+func openOffline(directory string, options Options, sizes limits) (*Store, error) {
+	s, err := openWithLimits(context.Background(), directory, options, sizes)
 	if err != nil {
 		return nil, err
 	}
@@ -46,13 +75,14 @@ func Open(directory string, logger *slog.Logger, metrics prometheus.Registerer) 
 // OpenWithPeers locks directory, creating it if necessary, and resets the log to
 // the last intact snapshot. The chain ends with the intact blocks that follow the
 // snapshot, all of which are then durable. The caller calls Start and replays
-// those blocks. The background work stops when ctx ends. metrics may be nil.
-// isForeignState, unless nil, reports whether the state in a snapshot is of another cluster.
-func OpenWithPeers(ctx context.Context, directory string, owner Owner, peers Peers, isForeignState func(state []byte) bool, logger *slog.Logger, metrics prometheus.Registerer) (*Store, error) {
-	return openWithLimits(ctx, directory, owner, peers, isForeignState, logger, metrics, getDefaultLimits())
+// those blocks. The background work stops when ctx ends.
+func OpenWithPeers(ctx context.Context, directory string, options Options) (*Store, error) {
+	sizes := getDefaultLimits()
+	sizes.ids.FilterBytes = cmp.Or(options.FilterBytes, sizes.ids.FilterBytes)
+	return openWithLimits(ctx, directory, options, sizes)
 }
 
-func openWithLimits(ctx context.Context, directory string, owner Owner, peers Peers, isForeignState func(state []byte) bool, logger *slog.Logger, metrics prometheus.Registerer, sizes limits) (*Store, error) {
+func openWithLimits(ctx context.Context, directory string, options Options, sizes limits) (*Store, error) {
 	if err := durable.CreateDirectory(filepath.Join(directory, snapshotDirectory)); err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
@@ -60,53 +90,65 @@ func openWithLimits(ctx context.Context, directory string, owner Owner, peers Pe
 	if err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
-	s := &Store{directory: directory, logger: logger, lock: lock, peers: peers, failed: make(chan struct{}), pendingSnapshot: make(chan *snapshot, 1)}
-	s.damage = newDamageSet()
-	s.inventory.verified = map[segmentID]fs.FileInfo{}
-	s.inventory.warnings.Interval = time.Minute
-	s.probePermits = make(chan struct{}, maxRunningProbes)
-	s.ctx, s.cancel = context.WithCancel(ctx)
-	if err := s.openFiles(sizes, owner, isForeignState); err != nil {
+	shared := &environment{directory: directory, limits: sizes, logger: options.Logger, peers: options.Peers, failed: make(chan struct{})}
+	shared.ctx, shared.cancel = context.WithCancel(ctx)
+	s := newStore(shared, lock)
+	if err := s.openFiles(options.Owner, options.IsForeignState); err != nil {
 		s.cancel()
 		return nil, errors.Join(fmt.Errorf("open store: %w", err), lock.Close())
 	}
-	s.metrics = newStoreMetrics(metrics, s)
+	s.metrics = newStoreMetrics(options.Metrics, s)
 	s.background.Go(s.writeSnapshots)
 	return s, nil
 }
 
 // openFiles leaves no file open if it fails.
-func (s *Store) openFiles(sizes limits, owner Owner, isForeignState func(state []byte) bool) (err error) {
-	if err := migrateStreams(s.directory, s.logger); err != nil {
+func (s *Store) openFiles(owner Owner, isForeignState func(state []byte) bool) (err error) {
+	if err := migrateStreams(s.directory, s.limits.chainSegmentSize, s.logger); err != nil {
 		return err
 	}
 	if s.openedSnapshot, err = s.loadSnapshots(isForeignState); err != nil {
 		return err
 	}
 	s.snapshotSize, s.snapshotStateSize = s.openedSnapshot.edge.size, len(s.openedSnapshot.state)
+	s.openedSize = s.openedSnapshot.edge.size
 	s.canonicalKeysBegin.Store(s.openedSnapshot.canonicalKeysBegin)
-	if s.blocks, err = openBlockStore(s.directory, sizes.blockCacheBytes, s.openedSnapshot.block); err != nil {
+	if s.blocks, err = openBlockStore(newChainTable(s.directory, s.limits.chainSegmentSize), s.limits.blockCacheBytes, s.openedSnapshot.block); err != nil {
 		return err
 	}
 	s.inventory.verifiedBlock = s.openedSnapshot.block
-	if s.tree, err = openTree(filepath.Join(s.directory, "log"), sizes.cacheSlots, &s.openedSnapshot.edge); err != nil {
+	if s.tree, err = openTree(filepath.Join(s.directory, "log"), s.limits.cacheSlots, &s.openedSnapshot.edge); err != nil {
 		return err
 	}
-	s.attachments = durable.NewTable(filepath.Join(s.directory, "attachments"), attachmentsFormat)
+	s.attachments = durable.NewTable(filepath.Join(s.directory, "attachments"), attachmentsFormat, SegmentSize)
 	if err := s.openProgress(owner); err != nil {
 		return err
 	}
 	if s.peers != nil {
-		if err := s.loadDamage(); err != nil {
+		if err := s.openDamage(); err != nil {
 			return err
 		}
 	}
-	s.ids, err = idindex.Open(filepath.Join(s.directory, "ids"), sizes.ids, s.getIndexTreeHead(), func(err error) {
+	s.ids, err = idindex.Open(filepath.Join(s.directory, "ids"), s.limits.ids, s.getIndexTreeHead(), func(err error) {
 		if errors.Is(err, idindex.ErrStopped) || !errors.Is(s.checkIndexRead(err), ErrCorrupt) {
 			_ = s.stopWrites(err)
 		}
 	})
 	return err
+}
+
+// openDamage resumes the repairs of the previous process.
+func (s *Store) openDamage() error {
+	err := s.repairer.loadDamage()
+	s.needsIndexScrub = slices.Contains(s.repairer.damage.listRanges(), dataRange{kind: indexRange})
+	if !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	s.logger.Warn("verifying all old blocks, because the list of the damaged ones is lost", "cause", err)
+	if err := s.progress.saveProgress(func(p *progress) { p.addMissingBlocks(1, s.highestSnapshotHeight+1) }); err != nil {
+		return err
+	}
+	return s.repairer.saveDamage()
 }
 
 // Start returns once the store holds and has indexed all entries, salts and
@@ -126,54 +168,30 @@ func (s *Store) Start() error {
 		s.background.Go(func() { s.completeAttachmentList(listedSize) })
 	}
 	if s.peers != nil {
-		s.background.Go(s.repairDamage)
-		s.background.Go(s.saveDamageRepeatedly)
-		s.background.Go(s.advanceInventoryRepeatedly)
-		s.background.Go(s.scrubRepeatedly)
+		s.background.Go(s.repairer.repairDamage)
+		s.background.Go(s.repairer.saveDamageRepeatedly)
+		s.background.Go(s.inventory.advanceInventoryRepeatedly)
+		s.background.Go(s.scrubber.scrubRepeatedly)
 		s.background.Go(s.scrubSnapshotsRepeatedly)
 		s.background.Go(func() { _ = s.retryUntilDone("fetch old blocks", s.backfillBlocks) })
 	}
 	return nil
 }
 
-func (s *Store) listLogTables() []*durable.Table { return append(s.tree.tables[:], s.attachments) }
-
-// syncLog makes the written records of the log durable.
-func (s *Store) syncLog() (err error) {
-	for _, table := range s.listLogTables() {
-		err = errors.Join(err, table.Sync())
-	}
-	return err
-}
-
-// syncEntries makes the stored records of the entries [begin, end) durable. A scan accepts those that
-// an earlier process left in the page cache, and syncLog covers only the writes of this one.
-func (s *Store) syncEntries(begin, end uint64) error {
-	err := s.attachments.SyncRange(begin, end)
-	for level, table := range s.tree.tables {
-		err = errors.Join(err, table.SyncRange(countRecords(begin, level), countRecords(end, level)+1))
-	}
-	return s.checkWrite(err)
-}
-
 // Close finishes the pending snapshot and releases the directory. It does not
 // sync blocks appended since. It returns the error that stopped the store, if any.
 func (s *Store) Close() error {
-	s.blockMutex.Lock()
-	defer s.blockMutex.Unlock()
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	s.checkpointMutex.Lock()
-	defer s.checkpointMutex.Unlock()
+	s.closeMutex.Lock()
+	defer s.closeMutex.Unlock()
 	if s.isClosed.Swap(true) {
 		return nil
 	}
 	s.cancel()
 	close(s.pendingSnapshot)
 	s.background.Wait()
-	s.treeMutex.Lock()
-	defer s.treeMutex.Unlock()
-	if err := s.saveOfflineDamage(); err != nil {
+	s.tree.hashMutex.Lock()
+	defer s.tree.hashMutex.Unlock()
+	if err := s.repairer.saveOfflineDamage(); err != nil {
 		s.logger.Warn("cannot schedule the repair of the damaged data", "error", err)
 	}
 	err := s.ids.Close()

@@ -3,10 +3,7 @@ package storage
 import (
 	"context"
 	"errors"
-	"fmt"
-	"time"
 
-	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -81,34 +78,4 @@ func (s *Store) ExportRecords(requested RecordRange, byteLimit int) (records [][
 		records, byteLimit = append(records, record), byteLimit-len(record)
 	}
 	return records
-}
-
-func (s *Store) exportAttachment(index uint64) ([]byte, error) {
-	found, err := s.readLeaf(index)
-	if err != nil {
-		return nil, err
-	}
-	if !found.hasSeparateAttachment() {
-		return nil, fmt.Errorf("entry %d has no separate attachment", index)
-	}
-	attachment, err := s.readAttachment(index, found.secret)
-	return attachment, s.checkLogRead(index, err)
-}
-
-func newRetryBackoff() wait.Backoff {
-	return wait.Backoff{Min: 100 * time.Millisecond, Max: 30 * time.Second}
-}
-
-// retryUntilDone repeats a task that depends on peers until it succeeds or the store stops.
-func (s *Store) retryUntilDone(description string, task func() error) error {
-	for backoff := newRetryBackoff(); ; {
-		err := task()
-		if err == nil || s.peers == nil || s.ctx.Err() != nil {
-			return err
-		}
-		s.logger.Warn("cannot "+description+" yet", "error", err)
-		if sleepErr := backoff.Sleep(s.ctx); sleepErr != nil {
-			return errors.Join(err, sleepErr)
-		}
-	}
 }

@@ -51,40 +51,40 @@ type Probe struct {
 // that they overlap consensus and ResolveProbe normally needs only memory.
 // It finds an entry from before block version 5 only if that has the ID's own
 // spelling or the canonical one.
-func (s *Store) ProbeRequests(ids [][]byte) *Probe {
-	return s.startProbe(ids, false)
+func (x *requestIndex) ProbeRequests(ids [][]byte) *Probe {
+	return x.startProbe(ids, false)
 }
 
 // ProbeAllSpellings is ProbeRequests that also finds an entry from before block version 5
 // in any spelling with one letter case. It costs eight searches for each UUID.
-func (s *Store) ProbeAllSpellings(ids [][]byte) *Probe {
-	return s.startProbe(ids, true)
+func (x *requestIndex) ProbeAllSpellings(ids [][]byte) *Probe {
+	return x.startProbe(ids, true)
 }
 
-func (s *Store) startProbe(ids [][]byte, includesAllSpellings bool) *Probe {
+func (x *requestIndex) startProbe(ids [][]byte, includesAllSpellings bool) *Probe {
 	probe := &Probe{ids: ids}
-	s.probePermits <- struct{}{}
+	x.probePermits <- struct{}{}
 	probe.running.Go(func() {
 		probe.setKeys(includesAllSpellings)
-		s.runProbe(probe)
-		<-s.probePermits
+		x.runProbe(probe)
+		<-x.probePermits
 	})
 	return probe
 }
 
-func (s *Store) computeFingerprints(keys [][]byte) []uint64 {
+func (x *requestIndex) computeFingerprints(keys [][]byte) []uint64 {
 	fingerprints := make([]uint64, len(keys))
 	for i, key := range keys {
-		fingerprints[i] = s.ids.ComputeFingerprint(key)
+		fingerprints[i] = x.ids.ComputeFingerprint(key)
 	}
 	return fingerprints
 }
 
-func (s *Store) runProbe(probe *Probe) {
-	probe.fingerprints = s.computeFingerprints(probe.keys)
-	candidates, end, err := s.ids.SearchRuns(probe.fingerprints)
-	if s.checkIndexRead(err) == nil {
-		probe.matches, probe.pending, err = s.confirmCandidates(probe.keys, candidates)
+func (x *requestIndex) runProbe(probe *Probe) {
+	probe.fingerprints = x.computeFingerprints(probe.keys)
+	candidates, end, err := x.ids.SearchRuns(probe.fingerprints)
+	if x.checkIndexRead(err) == nil {
+		probe.matches, probe.pending, err = x.confirmCandidates(probe.keys, candidates)
 	}
 	// A failed probe covers nothing: ResolveProbe repeats it.
 	if err == nil {
@@ -95,35 +95,35 @@ func (s *Store) runProbe(probe *Probe) {
 // ResolveProbe returns the probe's IDs that are logged now, however old the
 // probe is, in ascending order of Position. If that depends on damaged data, it
 // waits for the repair.
-func (s *Store) ResolveProbe(probe *Probe) ([]Match, error) {
+func (x *requestIndex) ResolveProbe(probe *Probe) ([]Match, error) {
 	probe.running.Wait()
 	for {
-		matches, err := s.resolveProbe(probe)
+		matches, err := x.resolveProbe(probe)
 		if err == nil {
 			return matches, nil
 		}
-		if err := s.waitForRepair(err); err != nil {
+		if err := x.repairer.waitForRepair(err); err != nil {
 			return nil, err
 		}
 	}
 }
 
-func (s *Store) resolveProbe(probe *Probe) ([]Match, error) {
-	candidates, err := s.ids.SearchSince(s.listOpenFingerprints(probe), probe.end)
+func (x *requestIndex) resolveProbe(probe *Probe) ([]Match, error) {
+	candidates, err := x.ids.SearchSince(x.listOpenFingerprints(probe), probe.end)
 	if err != nil {
-		return nil, s.checkIndexRead(err)
+		return nil, x.checkIndexRead(err)
 	}
-	matches, _, err := s.confirmCandidates(probe.keys, append(candidates, probe.pending...))
+	matches, _, err := x.confirmCandidates(probe.keys, append(candidates, probe.pending...))
 	if err != nil {
 		return nil, err
 	}
-	return s.selectMatches(probe, append(matches, probe.matches...)), nil
+	return x.selectMatches(probe, append(matches, probe.matches...)), nil
 }
 
 // confirmCandidates compares each candidate's full key with that of its entry.
 // This makes lookups exact despite fingerprint collisions.
-func (s *Store) confirmCandidates(keys [][]byte, candidates []idindex.Candidate) (matches []Match, pending []idindex.Candidate, err error) {
-	size := s.GetSize()
+func (x *requestIndex) confirmCandidates(keys [][]byte, candidates []idindex.Candidate) (matches []Match, pending []idindex.Candidate, err error) {
+	size := x.log.GetSize()
 	var readable []idindex.Candidate
 	for _, candidate := range candidates {
 		if candidate.Index < size {
@@ -139,7 +139,7 @@ func (s *Store) confirmCandidates(keys [][]byte, candidates []idindex.Candidate)
 	var workers errgroup.Group
 	for i := range results {
 		workers.Go(func() (err error) {
-			results[i], err = s.readMatches(keys, readable[i*len(readable)/workerCount:(i+1)*len(readable)/workerCount])
+			results[i], err = x.readMatches(keys, readable[i*len(readable)/workerCount:(i+1)*len(readable)/workerCount])
 			return err
 		})
 	}
@@ -149,15 +149,15 @@ func (s *Store) confirmCandidates(keys [][]byte, candidates []idindex.Candidate)
 	return slices.Concat(results...), pending, nil
 }
 
-func (s *Store) readMatches(keys [][]byte, candidates []idindex.Candidate) (matches []Match, err error) {
+func (x *requestIndex) readMatches(keys [][]byte, candidates []idindex.Candidate) (matches []Match, err error) {
 	var buffer [protocol.MaxRequestIDSize]byte
 	for _, candidate := range candidates {
-		found, err := s.readLeaf(candidate.Index)
+		found, err := x.log.readLeaf(candidate.Index)
 		if err != nil {
 			return nil, err
 		}
 		id := receipt.ParseRequestID(found.data)
-		if id != nil && bytes.Equal(s.appendIndexKey(buffer[:0], candidate.Index, id), keys[candidate.Position]) {
+		if id != nil && bytes.Equal(x.appendIndexKey(buffer[:0], candidate.Index, id), keys[candidate.Position]) {
 			matches = append(matches, Match{candidate.Position, candidate.Index, found.getSaltedEntry()})
 		}
 	}
@@ -166,11 +166,11 @@ func (s *Store) readMatches(keys [][]byte, candidates []idindex.Candidate) (matc
 
 // FindRequest returns the index of the entry that ProbeAllSpellings finds for id.
 // It does not wait for a repair.
-func (s *Store) FindRequest(id []byte) (index uint64, found bool, err error) {
+func (x *requestIndex) FindRequest(id []byte) (index uint64, found bool, err error) {
 	probe := &Probe{ids: [][]byte{id}}
 	probe.setKeys(true)
-	probe.fingerprints = s.computeFingerprints(probe.keys)
-	matches, err := s.resolveProbe(probe)
+	probe.fingerprints = x.computeFingerprints(probe.keys)
+	matches, err := x.resolveProbe(probe)
 	if len(matches) == 0 {
 		return 0, false, err
 	}
@@ -178,7 +178,7 @@ func (s *Store) FindRequest(id []byte) (index uint64, found bool, err error) {
 }
 
 // IsIndexed reports whether the index maps the key of the entry at index, whose request ID is id, to that entry.
-func (s *Store) IsIndexed(index uint64, id []byte) (bool, error) {
-	candidates, err := s.ids.SearchSince([]uint64{s.computeEntryFingerprint(index, id)}, 0)
-	return slices.Contains(candidates, idindex.Candidate{Index: index}), s.checkIndexRead(err)
+func (x *requestIndex) IsIndexed(index uint64, id []byte) (bool, error) {
+	candidates, err := x.ids.SearchSince([]uint64{x.computeEntryFingerprint(index, id)}, 0)
+	return slices.Contains(candidates, idindex.Candidate{Index: index}), x.checkIndexRead(err)
 }

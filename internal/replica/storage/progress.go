@@ -8,10 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/purlane/custody/internal/platform/durable"
-	"github.com/purlane/custody/internal/protocol/status"
 )
 
 // Version 1 ends after ScrubbedRanges.
@@ -129,12 +126,12 @@ func (s *Store) openProgress(owner Owner) error {
 }
 
 // scrubProgress writes the file again if it is damaged or replaced, or lacks the archived height.
-func (s *Store) scrubProgress() error {
-	archivedHeight, expected := s.getArchivedHeight(), s.progress.current.Load()
-	if stored, err := readProgress(s.directory); err == nil && *stored == *expected && stored.ArchivedHeight == archivedHeight {
+func (c *chainStore) scrubProgress() error {
+	archivedHeight, expected := c.getArchivedHeight(), c.progress.current.Load()
+	if stored, err := readProgress(c.directory); err == nil && *stored == *expected && stored.ArchivedHeight == archivedHeight {
 		return nil
 	}
-	return s.checkWrite(s.progress.saveProgress(func(p *progress) { p.ArchivedHeight = archivedHeight }))
+	return c.checkWrite(c.progress.saveProgress(func(p *progress) { p.ArchivedHeight = archivedHeight }))
 }
 
 // Absence describes the old blocks that a party cannot supply.
@@ -146,39 +143,18 @@ type Absence struct {
 }
 
 // GetAbsence returns what the store tells its peers.
-func (s *Store) GetAbsence() Absence {
-	archivedHeight := s.getArchivedHeight()
-	absence := Absence{LastHeight: archivedHeight, ArchivedHeight: max(archivedHeight, s.progress.current.Load().HighestPeerArchivedHeight)}
-	if begin, end := s.getMissingBlocks(); begin < end {
+func (c *chainStore) GetAbsence() Absence {
+	archivedHeight := c.getArchivedHeight()
+	absence := Absence{LastHeight: archivedHeight, ArchivedHeight: max(archivedHeight, c.progress.current.Load().HighestPeerArchivedHeight)}
+	if begin, end := c.getMissingBlocks(); begin < end {
 		absence.LastHeight = end - 1
 	}
 	return absence
 }
 
 // getMissingBlocks returns the blocks [begin, end) that are yet to be fetched.
-func (s *Store) getMissingBlocks() (begin, end uint64) {
-	current := s.progress.current.Load()
-	begin = max(current.MissingBegin, s.getArchivedHeight()+1)
+func (c *chainStore) getMissingBlocks() (begin, end uint64) {
+	current := c.progress.current.Load()
+	begin = max(current.MissingBegin, c.getArchivedHeight()+1)
 	return begin, max(begin, current.MissingEnd)
-}
-
-// GetStatus describes the store for operators. It examines the file of every segment.
-func (s *Store) GetStatus() status.Storage {
-	hasAllRecords, _ := s.advanceInventory()
-	result := s.GetCounters()
-	begin, end := s.getMissingBlocks()
-	result.IsComplete = hasAllRecords && result.DamagedRangeCount == 0 && (begin == end || end-1 <= s.progress.current.Load().PeerArchivedHeight)
-	return result
-}
-
-// GetCounters is GetStatus without IsComplete, and without its cost.
-func (s *Store) GetCounters() status.Storage {
-	var fileSystem unix.Statfs_t
-	_ = unix.Statfs(s.directory, &fileSystem) // A failure reads as a full disk.
-	begin, end := s.getMissingBlocks()
-	return status.Storage{
-		MissingBlockCount: end - begin, ArchivedHeight: s.getArchivedHeight(), DamagedRangeCount: s.damage.countRanges(),
-		IndexedEntryCount: s.ids.GetEnd(),
-		FreeBytes:         fileSystem.Bavail * uint64(fileSystem.Bsize), CapacityBytes: fileSystem.Blocks * uint64(fileSystem.Bsize),
-	}
 }

@@ -177,7 +177,7 @@ func TestNewerFormatIsRefusedAndKept(t *testing.T) {
 		expected = data
 		return data
 	})
-	if _, err := openWithLimits(t.Context(), directory, testOwner, nil, nil, slog.New(slog.DiscardHandler), nil, testLimits); err == nil || !strings.Contains(err.Error(), "version 2") {
+	if _, err := openWithLimits(t.Context(), directory, Options{Owner: testOwner, Logger: slog.New(slog.DiscardHandler)}, testLimits); err == nil || !strings.Contains(err.Error(), "version 2") {
 		t.Fatalf("Open returned %v, expected an error that names version 2", err)
 	}
 	if data, err := os.ReadFile(path); err != nil || !bytes.Equal(data, expected) {

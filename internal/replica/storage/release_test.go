@@ -22,11 +22,17 @@ func extractReleasedStore(t *testing.T) (directory string, chain *testChain, oth
 	return filepath.Join(root, "store"), newTestChain(30, 12), filepath.Join(root, "other-ids")
 }
 
+func openReleasedStore(t *testing.T, directory string, peers Peers) *Store {
+	sizes := testLimits
+	sizes.chainSegmentSize = SegmentSize
+	return openTestStoreWithLimits(t, directory, peers, sizes)
+}
+
 func TestReleasedStoreOpensWhole(t *testing.T) {
 	t.Parallel()
 	directory, chain, _ := extractReleasedStore(t)
 	for range 2 {
-		store := openTestStore(t, directory)
+		store := openReleasedStore(t, directory, nil)
 		if ranges := store.ids.ListUnsaltedRanges(); len(ranges) != 2 {
 			t.Fatalf("the index has kept the runs %v, expected both", ranges)
 		}
@@ -41,7 +47,7 @@ func TestForeignFileInReleasedIndexHidesNoRequestID(t *testing.T) {
 	for _, name := range []string{"manifest", "0000000000.run", "0000000001.run"} {
 		directory, chain, otherIndexDirectory := extractReleasedStore(t)
 		assert.RequireNoError(t, os.Rename(filepath.Join(otherIndexDirectory, name), filepath.Join(directory, "ids", name)))
-		store := openTestStore(t, directory)
+		store := openReleasedStore(t, directory, nil)
 		assert.RequireNoError(t, chain.compareStore(t, store, 12))
 		assert.CheckErrorText(t, store.CheckFiles(t.Context()), "the request ID index lacked IDs")
 	}
@@ -54,7 +60,7 @@ func TestManifestOfVersion2IsComparedWithLog(t *testing.T) {
 	body := assert.RequireValue(durable.ReadDocument(filepath.Join(otherIndexDirectory, "manifest"), durable.Format{Magic: "CSTDIMAN", Version: 3}))
 	body = slices.Concat(body[:keySize], body[len(body)-runsSize:])
 	assert.RequireNoError(t, durable.WriteDocument(filepath.Join(directory, "ids", "manifest"), durable.Format{Magic: "CSTDIMAN", Version: 2}, body))
-	assert.RequireNoError(t, chain.compareStore(t, openTestStore(t, directory), 12))
+	assert.RequireNoError(t, chain.compareStore(t, openReleasedStore(t, directory, nil), 12))
 }
 
 func TestReleasedRunOverwrittenUnderOpenStoreHidesNoRequestID(t *testing.T) {
@@ -62,7 +68,7 @@ func TestReleasedRunOverwrittenUnderOpenStoreHidesNoRequestID(t *testing.T) {
 	directory, chain, otherIndexDirectory := extractReleasedStore(t)
 	path := filepath.Join(directory, "ids", "0000000000.run")
 	assert.RequireNoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Minute))) // An earlier process wrote the run.
-	store := openTestStoreWithPeers(t, directory, newTestPeers(t, nil))
+	store := openReleasedStore(t, directory, newTestPeers(t, nil))
 	foreign := assert.RequireValue(os.ReadFile(filepath.Join(otherIndexDirectory, "0000000000.run")))
 	editFile(t, path, func([]byte) []byte { return foreign })
 	assert.RequireNoError(t, chain.compareStore(t, store, 12))
@@ -70,7 +76,7 @@ func TestReleasedRunOverwrittenUnderOpenStoreHidesNoRequestID(t *testing.T) {
 
 func TestRecentReleasedRunOverwrittenUnderOpenStoreHidesNoRequestID(t *testing.T) {
 	directory, chain, otherIndexDirectory := extractReleasedStore(t)
-	store := openTestStore(t, directory)
+	store := openReleasedStore(t, directory, nil)
 	expected := assert.RequireValue(store.ResolveProbe(store.ProbeRequests(chain.ids)))
 	foreign := assert.RequireValue(os.ReadFile(filepath.Join(otherIndexDirectory, "0000000000.run")))
 	editFile(t, filepath.Join(directory, "ids", "0000000000.run"), func([]byte) []byte { return foreign })

@@ -83,7 +83,7 @@ func waitUntil(t *testing.T, check func() error) {
 func waitForRepairs(t *testing.T, store *Store) {
 	t.Helper()
 	waitUntil(t, func() error {
-		if count := store.damage.countRanges(); count > 0 {
+		if count := store.repairer.damage.countRanges(); count > 0 {
 			return fmt.Errorf("%d ranges are damaged", count)
 		}
 		return nil
@@ -135,7 +135,7 @@ func TestScrubFindsDamageInRunningStore(t *testing.T) {
 	flipBit(t, getSegmentPath(directory, "chain", 0), 3)
 	damageBlock(t, directory, 1) // The header alone needs no peer.
 	assert.RequireNoError(t, os.Remove(getSegmentPath(directory, "log/level-0", 0)))
-	assert.RequireNoError(t, store.scrubRanges(func(int) error { return nil }))
+	assert.RequireNoError(t, store.scrubber.scrubRanges(func(int) error { return nil }))
 	if count := store.GetStatus().DamagedRangeCount; count != 2 {
 		t.Fatalf("%d ranges are damaged, expected 2", count)
 	}
@@ -200,7 +200,7 @@ func TestInstalledSnapshotIsCompletedFromPeers(t *testing.T) {
 		// The first attempt is interrupted, and leaves a store that refuses offline use.
 		peers.responseBudget.Store(40)
 		ctx, cancel := context.WithCancel(t.Context())
-		store := assert.RequireValue(openWithLimits(ctx, directory, testOwner, peers, nil, slog.New(slog.DiscardHandler), nil, testLimits))
+		store := assert.RequireValue(openWithLimits(ctx, directory, Options{Owner: testOwner, Peers: peers, Logger: slog.New(slog.DiscardHandler)}, testLimits))
 		go func() {
 			defer cancel()
 			for peers.responseBudget.Load() >= 0 {
@@ -211,7 +211,7 @@ func TestInstalledSnapshotIsCompletedFromPeers(t *testing.T) {
 			t.Fatal("Start succeeded without all entries")
 		}
 		assert.RequireNoError(t, store.Close())
-		if _, err := Open(directory, slog.New(slog.DiscardHandler), nil); !errors.Is(err, ErrCorrupt) {
+		if _, err := openOffline(directory, Options{Logger: slog.New(slog.DiscardHandler)}, testLimits); !errors.Is(err, ErrCorrupt) {
 			t.Fatalf("opening the incomplete store returned %v, expected ErrCorrupt", err)
 		}
 
@@ -299,7 +299,7 @@ func TestRepairCountsOnlyAfterReadBack(t *testing.T) {
 	damageBlock(t, directory, 5)
 	var isWriteLost atomic.Bool
 	durabletest.SetSyncHook(t, filepath.Join(directory, chainDirectory), func(*os.File) error {
-		if _, err := newChainTable(directory).Read(5); err == nil && !isWriteLost.Swap(true) {
+		if _, err := newTestChainTable(directory).Read(5); err == nil && !isWriteLost.Swap(true) {
 			damageBlock(t, directory, 5)
 		}
 		return nil
@@ -375,7 +375,7 @@ func TestScrubRepairsDamagedSegmentHeader(t *testing.T) {
 	path := getSegmentPath(directory, chainDirectory, 0)
 	expected := assert.RequireValue(os.ReadFile(path))[3]
 	flipBit(t, path, 3)
-	assert.RequireNoError(t, store.scrubRanges(func(int) error { return nil }))
+	assert.RequireNoError(t, store.scrubber.scrubRanges(func(int) error { return nil }))
 	waitForRepairs(t, store)
 	if actual := assert.RequireValue(os.ReadFile(path))[3]; actual != expected {
 		t.Errorf("header byte 3 is %#x after the scrub, expected %#x", actual, expected)

@@ -9,13 +9,13 @@ import (
 // logScan verifies a range of the log from the root downwards. Scrubbing, repair,
 // snapshot sync and building the index are all such scans.
 type logScan struct {
-	ctx   context.Context
-	store *Store
-	head  *treeHead
+	ctx  context.Context
+	log  *logStore
+	head *treeHead
 	// peers supplies the records that fail. If it is nil, the first one ends the scan.
 	peers Peers
 	// throttle, unless nil, is called with the size of each stored record.
-	throttle func(byteCount int) error
+	throttle throttleFunc
 	// visitEntry, unless nil, is called with each entry of the range's chunks, in order.
 	visitEntry func(index uint64, entry []byte)
 	hasFetched bool
@@ -33,14 +33,14 @@ func (s *logScan) scanEntries(begin, end uint64) error {
 		}
 	}
 	if s.hasFetched {
-		return s.store.checkWrite(s.store.syncLog())
+		return s.log.checkWrite(s.log.syncLog())
 	}
 	return nil
 }
 
 // scanLevels verifies the full records above the entries [begin, end), down to lowestLevel.
 func (s *logScan) scanLevels(lowestLevel int, begin, end uint64) (err error) {
-	if s.head, err = s.store.extendTree(end); err != nil {
+	if s.head, err = s.log.extendTree(end); err != nil {
 		return err
 	}
 	for level := levelCount - 1; level >= lowestLevel; level-- {
@@ -95,7 +95,7 @@ func (s *logScan) fetchRecords(level int, number, end uint64) error {
 			compressed[i] = compressor.appendCompressed(nil, record)
 		}
 		s.hasFetched = true
-		if err := s.store.checkWrite(s.head.tables[level].Repair(number, compressed...)); err != nil {
+		if err := s.log.checkWrite(s.head.tables[level].Repair(number, compressed...)); err != nil {
 			return err
 		}
 		for _, record := range records {
@@ -131,7 +131,7 @@ func (s *logScan) scanLeaves(chunkNumber uint64, leaves []leaf) error {
 			if err := s.scanAttachment(index, value.secret); err != nil {
 				return err
 			}
-			s.store.attachmentList.addIndex(index)
+			s.log.attachmentList.addIndex(index)
 		}
 		if s.visitEntry != nil {
 			s.visitEntry(index, value.data)
@@ -141,7 +141,7 @@ func (s *logScan) scanLeaves(chunkNumber uint64, leaves []leaf) error {
 }
 
 func (s *logScan) scanAttachment(index uint64, digest []byte) error {
-	if _, err := s.store.readAttachment(index, digest); !errors.Is(err, ErrCorrupt) || s.peers == nil {
+	if _, err := s.log.readAttachment(index, digest); !errors.Is(err, ErrCorrupt) || s.peers == nil {
 		return err
 	}
 	records, err := s.peers.FetchRecords(s.ctx, RecordRange{TableAttachments, index, 1}, func(records [][]byte) error {
@@ -151,5 +151,24 @@ func (s *logScan) scanAttachment(index uint64, digest []byte) error {
 		return fmt.Errorf("fetch the attachment of entry %d: %w", index, err)
 	}
 	s.hasFetched = true
-	return s.store.checkWrite(s.store.attachments.Repair(index, records[0]))
+	return s.log.checkWrite(s.log.attachments.Repair(index, records[0]))
+}
+
+func (l *logStore) countRanges() uint64 { return (l.GetSize() + entriesPerRange - 1) / entriesPerRange }
+
+func (l *logStore) verifyRange(number uint64, throttle throttleFunc) error {
+	scan := logScan{ctx: l.ctx, log: l, throttle: throttle}
+	return scan.scanEntries(number*entriesPerRange, (number+1)*entriesPerRange)
+}
+
+func (l *logStore) repairRange(number uint64) error {
+	scan := logScan{ctx: l.ctx, log: l, peers: l.peers}
+	begin, end := number*entriesPerRange, (number+1)*entriesPerRange
+	if err := scan.scanEntries(begin, end); err != nil {
+		return err
+	}
+	if err := l.syncEntries(begin, end); err != nil {
+		return err
+	}
+	return l.verifyRange(number, skipThrottling)
 }

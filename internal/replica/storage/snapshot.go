@@ -83,7 +83,7 @@ func parseSnapshot(input cryptobyte.String) (s *snapshot, err error) {
 
 // GetSnapshot returns the snapshot that Open found, or 0 and nil. The caller
 // replays the blocks above height through AppendEntries.
-func (s *Store) GetSnapshot() (height uint64, state []byte) {
+func (s *snapshotSet) GetSnapshot() (height uint64, state []byte) {
 	return s.openedSnapshot.block.Height, s.openedSnapshot.state
 }
 
@@ -104,7 +104,7 @@ func (s *Store) SaveSnapshotIfDue(height uint64, marshalState func() []byte) {
 // state and returns without waiting for the disk; a later snapshot replaces one
 // that has not been started. Failures are reported through Failed.
 func (s *Store) SaveSnapshot(height uint64, state []byte) {
-	_ = s.runWrite(&s.writeMutex, func() (err error) {
+	_ = s.runWrite(func() (err error) {
 		header := protocol.FinalizedBlock{Block: new(protocol.Block)}
 		if height > 0 {
 			if header, err = s.blocks.readHeader(height); err != nil {

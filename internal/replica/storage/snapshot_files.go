@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/purlane/custody/internal/platform/durable"
@@ -37,6 +39,21 @@ func (s *snapshot) describeEncoding(encoded []byte) SnapshotInfo {
 
 func getSnapshotPath(directory string, height uint64) string {
 	return filepath.Join(directory, snapshotDirectory, fmt.Sprintf("%016d%s", height, snapshotExtension))
+}
+
+// snapshotSet is the files of the snapshots.
+type snapshotSet struct {
+	*environment
+	repairer       *repairer
+	openedSnapshot *snapshot
+	// highestSnapshotHeight is that of openedSnapshot, or of a later snapshot that the start could not read.
+	highestSnapshotHeight uint64
+	// snapshots lists the files, oldest first.
+	snapshots atomic.Pointer[[]SnapshotInfo]
+	// mutex serializes changes of the files, and guards lastSnapshot,
+	// from which the newest is written again if it is damaged.
+	mutex        sync.Mutex
+	lastSnapshot *snapshot
 }
 
 // otherFile is a file in snapshotDirectory that is not an intact snapshot of this cluster.
@@ -99,7 +116,7 @@ func readOwnSnapshots(directory string, isForeignState func(state []byte) bool) 
 // loadSnapshots removes the other files, except in a store that is opened offline:
 // there they must fail each check until the replica has run. It keeps an unreadable snapshot above
 // the last intact one for the next start: once blocks are archived, no replay can restore its state.
-func (s *Store) loadSnapshots(isForeignState func(state []byte) bool) (*snapshot, error) {
+func (s *snapshotSet) loadSnapshots(isForeignState func(state []byte) bool) (*snapshot, error) {
 	last, intact, others, err := readOwnSnapshots(s.directory, isForeignState)
 	s.snapshots.Store(&intact)
 	s.lastSnapshot = last
@@ -133,9 +150,9 @@ func writeSnapshotFile(directory string, height uint64, encoded []byte) error {
 	return durable.WriteDocument(path, snapshotFormat, encoded)
 }
 
-func (s *Store) addSnapshotFile(added *snapshot) error {
-	s.snapshotMutex.Lock()
-	defer s.snapshotMutex.Unlock()
+func (s *snapshotSet) addSnapshotFile(added *snapshot) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.lastSnapshot = added
 	encoded := added.marshalFields()
 	err := writeSnapshotFile(s.directory, added.block.Height, encoded)
@@ -152,10 +169,10 @@ func (s *Store) addSnapshotFile(added *snapshot) error {
 }
 
 // ListSnapshots returns the latest durable snapshots, oldest first.
-func (s *Store) ListSnapshots() []SnapshotInfo { return *s.snapshots.Load() }
+func (s *snapshotSet) ListSnapshots() []SnapshotInfo { return *s.snapshots.Load() }
 
 // ReadSnapshot returns the encoding of a snapshot that ListSnapshots still has.
-func (s *Store) ReadSnapshot(height uint64) ([]byte, error) {
+func (s *snapshotSet) ReadSnapshot(height uint64) ([]byte, error) {
 	path := getSnapshotPath(s.directory, height)
 	encoded, err := durable.ReadDocument(path, snapshotFormat)
 	for _, info := range s.ListSnapshots() {
@@ -167,9 +184,9 @@ func (s *Store) ReadSnapshot(height uint64) ([]byte, error) {
 }
 
 // scrubSnapshots verifies the listed snapshots, and returns the first error.
-func (s *Store) scrubSnapshots() error {
-	s.snapshotMutex.Lock()
-	defer s.snapshotMutex.Unlock()
+func (s *snapshotSet) scrubSnapshots() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for _, info := range s.ListSnapshots() {
 		if _, err := s.ReadSnapshot(info.Height); err != nil {
 			return err
@@ -180,9 +197,9 @@ func (s *Store) scrubSnapshots() error {
 
 // repairSnapshots writes the newest snapshot again if it is damaged, and removes
 // the other damaged ones.
-func (s *Store) repairSnapshots() error {
-	s.snapshotMutex.Lock()
-	defer s.snapshotMutex.Unlock()
+func (s *snapshotSet) repairSnapshots() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	var retained []SnapshotInfo
 	for _, info := range s.ListSnapshots() {
 		path := getSnapshotPath(s.directory, info.Height)
@@ -202,6 +219,28 @@ func (s *Store) repairSnapshots() error {
 	}
 	s.snapshots.Store(&retained)
 	return nil
+}
+
+func (s *snapshotSet) repairRange(uint64) error {
+	if err := s.repairSnapshots(); err != nil {
+		return err
+	}
+	return s.scrubSnapshots()
+}
+
+// checkNewestSnapshot fails, and schedules the repair, if the file of the newest snapshot is
+// missing or has another size. Once blocks are archived, no replay can restore its state.
+func (s *snapshotSet) checkNewestSnapshot() error {
+	snapshots := s.ListSnapshots()
+	if len(snapshots) == 0 {
+		return nil
+	}
+	newest := snapshots[len(snapshots)-1]
+	file, err := os.Stat(getSnapshotPath(s.directory, newest.Height))
+	if err == nil && uint64(file.Size()) == durable.HeaderSize+newest.ByteCount+durable.ChecksumSize {
+		return nil
+	}
+	return s.repairer.checkRead(dataRange{kind: snapshotRange}, s.scrubSnapshots())
 }
 
 // InstallSnapshot makes another party's snapshot, which the caller has

@@ -13,7 +13,7 @@ import (
 
 func TestLargeStateHalvesTheSnapshotRate(t *testing.T) {
 	for stateSize, expected := range map[int][]uint64{largeStateSize: {1, 2, 3}, largeStateSize + 1: {1, 2}} {
-		store := openTestStore(t, t.TempDir())
+		store := openTestStoreWithLimits(t, t.TempDir(), nil, getDefaultLimits())
 		var dueHeights []uint64
 		for height := uint64(1); height <= 3; height++ {
 			entries := make([]Entry, snapshotEntryInterval)
@@ -40,7 +40,7 @@ func TestForeignSnapshotIsDiscarded(t *testing.T) {
 	assert.RequireNoError(t, os.Rename(getSnapshotPath(newTestChain(2, 12).buildStore(t, 12), 12), getSnapshotPath(directory, 12)))
 	openStore := func(directory string) (*Store, error) {
 		isForeignState := func(state []byte) bool { return bytes.Equal(state, encodeTestState(12)) }
-		return openWithLimits(t.Context(), directory, testOwner, newTestPeers(t, nil), isForeignState, slog.New(slog.DiscardHandler), nil, testLimits)
+		return openWithLimits(t.Context(), directory, Options{Owner: testOwner, Peers: newTestPeers(t, nil), IsForeignState: isForeignState, Logger: slog.New(slog.DiscardHandler)}, testLimits)
 	}
 	store := assert.RequireValue(openStore(copyDirectory(t, directory)))
 	defer store.Close()

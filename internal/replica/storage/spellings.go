@@ -19,16 +19,16 @@ func startsCanonicalKeys(entry []byte) bool {
 }
 
 // appendIndexKey appends the key of the entry at index, whose request ID is id.
-func (s *Store) appendIndexKey(dst []byte, index uint64, id []byte) []byte {
-	if begin := s.canonicalKeysBegin.Load(); begin != 0 && index >= begin {
+func (x *requestIndex) appendIndexKey(dst []byte, index uint64, id []byte) []byte {
+	if begin := x.canonicalKeysBegin.Load(); begin != 0 && index >= begin {
 		return receipt.AppendCanonicalRequestID(dst, id)
 	}
 	return append(dst, id...)
 }
 
-func (s *Store) computeEntryFingerprint(index uint64, id []byte) uint64 {
+func (x *requestIndex) computeEntryFingerprint(index uint64, id []byte) uint64 {
 	var buffer [protocol.MaxRequestIDSize]byte
-	return s.ids.ComputeFingerprint(s.appendIndexKey(buffer[:0], index, id))
+	return x.ids.ComputeFingerprint(x.appendIndexKey(buffer[:0], index, id))
 }
 
 // setKeys sets the canonical form of each ID, and then its own spelling or all of them. It
@@ -60,8 +60,8 @@ func (p *Probe) addEarlierKey(position int, key []byte) {
 }
 
 // listOpenFingerprints returns the fingerprints that an entry from probe.end on can have.
-func (s *Store) listOpenFingerprints(probe *Probe) []uint64 {
-	if begin := s.canonicalKeysBegin.Load(); begin != 0 && probe.end >= begin {
+func (x *requestIndex) listOpenFingerprints(probe *Probe) []uint64 {
+	if begin := x.canonicalKeysBegin.Load(); begin != 0 && probe.end >= begin {
 		return probe.fingerprints[:len(probe.ids)]
 	}
 	return probe.fingerprints
@@ -72,7 +72,7 @@ func (s *Store) listOpenFingerprints(probe *Probe) []uint64 {
 // A log of version 4 can hold several spellings of a UUID. A request then precedes a cancellation,
 // which would permit a reissue. Among those of one type the ID's own spelling comes first, so that
 // it answers a retry.
-func (s *Store) selectMatches(probe *Probe, matches []Match) []Match {
+func (x *requestIndex) selectMatches(probe *Probe, matches []Match) []Match {
 	for i := range matches {
 		if earlier := matches[i].Position - len(probe.ids); earlier >= 0 {
 			matches[i].Position = probe.earlierKeyPositions[earlier]
@@ -81,7 +81,7 @@ func (s *Store) selectMatches(probe *Probe, matches []Match) []Match {
 	isOtherSpelling := func(match Match) bool {
 		return !bytes.Equal(receipt.ParseRequestID(match.Entry), probe.ids[match.Position])
 	}
-	if s.canonicalKeysBegin.Load() == 0 {
+	if x.canonicalKeysBegin.Load() == 0 {
 		matches = slices.DeleteFunc(matches, isOtherSpelling)
 	}
 	getRank := func(match Match) (rank int) {

@@ -7,16 +7,16 @@ package storage
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"log/slog"
-	"os"
-	"sync"
-	"sync/atomic"
+	"io/fs"
 	"time"
 
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
 	"github.com/purlane/custody/internal/platform/durable"
-	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/platform/wait"
+	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/internal/replica/storage/idindex"
 )
 
@@ -37,156 +37,106 @@ var (
 // Store is one party's data. One goroutine, the writer, appends and saves
 // snapshots; the other methods are safe on any goroutine. Returned slices and
 // blocks are shared with caches and must not be modified.
+//
+// The four embedded components hold the data, and supply most of the methods. Each
+// knows only those above it. The store itself does what spans several of them.
 type Store struct {
-	directory      string
-	logger         *slog.Logger
-	metrics        storeMetrics
-	openedSnapshot *snapshot
-	lock           io.Closer
-	// peers is nil for a store that is opened offline.
-	peers Peers
-	// highestSnapshotHeight is that of openedSnapshot, or of a later snapshot that the start could not read.
-	highestSnapshotHeight uint64
+	*environment
+	*chainStore
+	*logStore
+	*requestIndex
+	*snapshotSet
 
-	blocks       *blockStore
-	tree         *tree
-	attachments  *durable.Table
-	ids          *idindex.Index
-	probePermits chan struct{}
-	damage       *damageSet
-	progress     progressFile
-	inventory    segmentInventory
-	// attachmentList tells the inventory which records attachments must hold.
-	attachmentList attachmentList
-	// needsIndexScrub is set while only the previous process knew which run of the index is
-	// damaged. After Open it belongs to the repair of the index.
-	needsIndexScrub bool
-	// canonicalKeysBegin is the index after the rules entry of block version 5, or 0 while there is none.
-	// The writer sets it before that entry is readable, and each later snapshot holds it.
-	canonicalKeysBegin atomic.Uint64
-	// archivedHeight is the value that was last read from its file.
-	archivedHeight atomic.Uint64
+	repairer  *repairer
+	scrubber  *scrubber
+	inventory *inventory
+	lock      io.Closer
 
-	// The mutexes exclude Close during a write of blocks, of entries and of the tree,
-	// which may run concurrently. writeMutex guards pairs, and precedes treeMutex.
-	blockMutex sync.Mutex
-	writeMutex sync.Mutex
-	treeMutex  sync.Mutex
-	pairs      []idindex.Pair
-	isClosed   atomic.Bool
-	// checkpointMutex excludes Close during SaveCheckpoint.
-	checkpointMutex sync.Mutex
-
-	// snapshotSize is the tree size of the last snapshot, and snapshotStateSize the bytes
-	// of its state. They belong to the writer.
+	// The remaining fields belong to the writer. pairs is the scratch space of appendEntries.
+	pairs []idindex.Pair
+	// snapshotSize is the tree size of the last snapshot, and snapshotStateSize the bytes of its state.
 	snapshotSize      uint64
 	snapshotStateSize int
 	pendingSnapshot   chan *snapshot
-	// snapshots lists the snapshot files, oldest first.
-	snapshots atomic.Pointer[[]SnapshotInfo]
-	// snapshotMutex serializes changes of those files, and guards lastSnapshot,
-	// from which the newest is written again if it is damaged.
-	snapshotMutex sync.Mutex
-	lastSnapshot  *snapshot
-	// discardedFiles describes the damaged files that Open and Start found.
-	discardedFiles error
-
-	// ctx ends the background work, and the waits for a repair.
-	ctx        context.Context
-	cancel     context.CancelFunc
-	background sync.WaitGroup
-	// repairWaitCtx, unless nil, also ends the waits for a repair.
-	repairWaitCtx atomic.Pointer[context.Context]
-
-	stopOnce sync.Once
-	failed   chan struct{}
-	failure  error // set before failed is closed
 }
 
-// GetFailed returns a channel that is closed once the store has stopped: after a
-// failed write or fsync. Every write fails from then on.
-func (s *Store) GetFailed() <-chan struct{} { return s.failed }
-
-// Err returns the cause of the stop, or nil while the store is running.
-func (s *Store) Err() error {
-	select {
-	case <-s.failed:
-		return s.failure
-	default:
-		return nil
+// newStore connects the components, whose files are not open yet.
+func newStore(shared *environment, lock io.Closer) *Store {
+	repairs := &repairer{environment: shared, damage: newDamageSet()}
+	chain := &chainStore{environment: shared, repairer: repairs}
+	log := &logStore{environment: shared, repairer: repairs}
+	index := &requestIndex{environment: shared, repairer: repairs, log: log, probePermits: make(chan struct{}, maxRunningProbes)}
+	snapshots := &snapshotSet{environment: shared, repairer: repairs}
+	repairs.units = map[rangeKind]repairable{logRange: log, blockRange: chain, indexRange: index, snapshotRange: snapshots}
+	// The repairer has ignored a run that was reported during the read-back, and a search reports each only once.
+	repairs.onFinished = func(target dataRange) {
+		if target.kind == indexRange {
+			_ = index.checkIndexRead(index.ids.CheckRuns())
+		}
+	}
+	return &Store{
+		environment: shared, chainStore: chain, logStore: log, requestIndex: index, snapshotSet: snapshots, repairer: repairs,
+		scrubber: &scrubber{
+			environment: shared, repairer: repairs, progress: &chain.progress,
+			units: [scrubbedKindCount]verifiable{logRange: log, blockRange: chain, indexRange: index},
+		},
+		inventory: &inventory{
+			environment: shared, repairer: repairs, chain: chain, log: log, index: index, snapshots: snapshots,
+			verified: map[segmentID]fs.FileInfo{}, warnings: rate.Sometimes{Interval: time.Minute},
+		},
+		lock: lock, pendingSnapshot: make(chan *snapshot, 1),
 	}
 }
 
-// stopWrites refuses all further writes and returns the first cause.
-func (s *Store) stopWrites(cause error) error {
-	s.stopOnce.Do(func() {
-		s.logger.Error("storage stopped", "cause", cause)
-		s.failure = fmt.Errorf("storage stopped: %w", cause)
-		close(s.failed)
-		s.cancel()
-	})
-	return s.failure
+// BindRepairWaits makes every lookup that waits for a repair fail with
+// ErrRepairInterrupted once ctx has ended, until the caller calls unbind.
+func (s *Store) BindRepairWaits(ctx context.Context) (unbind func()) {
+	s.repairer.repairWaitCtx.Store(&ctx)
+	return func() { s.repairer.repairWaitCtx.Store(nil) }
 }
 
-// checkWrite stops the store unless err is nil.
-func (s *Store) checkWrite(err error) error {
-	if err != nil {
-		return s.stopWrites(err)
-	}
-	return nil
-}
-
-func (s *Store) checkWritable() error {
-	if s.isClosed.Load() {
-		return fmt.Errorf("write to store %s: %w", s.directory, os.ErrClosed)
-	}
-	return s.Err()
-}
-
-// runWrite calls write under mutex unless the store has stopped, and stops it on any error.
-func (s *Store) runWrite(mutex *sync.Mutex, write func() error) error {
-	mutex.Lock()
-	defer mutex.Unlock()
-	if err := s.checkWritable(); err != nil {
+// CheckFiles reports the damage that no read of a block, an entry or a request ID
+// reveals: files that Open had to discard, blocks that a damaged one separates
+// from the chain, and the remaining pages of the index.
+func (s *Store) CheckFiles(ctx context.Context) error {
+	if err := errors.Join(s.discardedFiles, s.ids.CheckOpenedFiles()); err != nil {
 		return err
 	}
-	return s.checkWrite(write())
-}
-
-// AppendBlock writes the next block and the frames of its envelopes, which it
-// retains. The block is readable at once and durable after SyncBlocks. One goroutine calls
-// it, which need not be the one that appends the entries of earlier blocks.
-func (s *Store) AppendBlock(block protocol.FinalizedBlock, frames [][]byte) error {
-	return s.runWrite(&s.blockMutex, func() error {
-		if err := s.blocks.appendBlock(block, frames); err != nil {
-			return fmt.Errorf("append block %d: %w", block.Block.Height, err)
+	cursor := s.blocks.table.NewCursor()
+	defer cursor.Close()
+	next := s.GetHeight() + 1
+	for height := next; height < next+blocksPerRange; height++ {
+		if _, err := cursor.Read(height); err == nil {
+			return durable.NewCorruptError("the chain ends before block %d, although block %d is stored", next, height)
 		}
-		return nil
-	})
+	}
+	return s.checkIndexRead(s.ids.Scrub(ctx, skipThrottling))
 }
 
-// SyncBlocks makes the blocks appended so far durable and returns the height of
-// the last one. It does not delay the writer.
-func (s *Store) SyncBlocks() (durableHeight uint64, err error) {
-	if err := s.checkWritable(); err != nil {
-		return 0, err
+func (s *Store) scrubSnapshotsRepeatedly() {
+	for wait.SleepFor(s.ctx, s.limits.snapshotScrubInterval) == nil {
+		_ = s.repairer.checkRead(dataRange{kind: snapshotRange}, s.scrubSnapshots())
+		_ = s.scrubProgress() // A failure has stopped the store.
 	}
-	start, height := time.Now(), s.GetHeight()
-	if err := s.blocks.table.Sync(); err != nil {
-		return 0, s.stopWrites(fmt.Errorf("sync blocks up to height %d: %w", height, err))
-	}
-	s.metrics.syncSeconds.Observe(time.Since(start).Seconds())
-	return height, nil
 }
 
-// GetHeight returns the height of the last appended block, or 0.
-func (s *Store) GetHeight() uint64 { return s.blocks.getHeight() }
+// GetStatus describes the store for operators. It examines up to limits.filesPerInventoryStep files.
+func (s *Store) GetStatus() status.Storage {
+	hasAllRecords, _ := s.inventory.advanceInventory()
+	result := s.GetCounters()
+	begin, end := s.getMissingBlocks()
+	result.IsComplete = hasAllRecords && result.DamagedRangeCount == 0 && (begin == end || end-1 <= s.progress.current.Load().PeerArchivedHeight)
+	return result
+}
 
-// GetTimestampMS returns the time of the last appended block, or 0.
-func (s *Store) GetTimestampMS() uint64 { return s.blocks.last.Load().Block.TimestampMS }
-
-// ReadHeader returns a block and its certificate without decoding its envelopes.
-func (s *Store) ReadHeader(height uint64) (protocol.FinalizedBlock, error) {
-	header, err := s.blocks.readHeader(height)
-	return header, s.checkBlockRead(height, err)
+// GetCounters is GetStatus without IsComplete, and without its cost.
+func (s *Store) GetCounters() status.Storage {
+	var fileSystem unix.Statfs_t
+	_ = unix.Statfs(s.directory, &fileSystem) // A failure reads as a full disk.
+	begin, end := s.getMissingBlocks()
+	return status.Storage{
+		MissingBlockCount: end - begin, ArchivedHeight: s.getArchivedHeight(), DamagedRangeCount: s.repairer.damage.countRanges(),
+		IndexedEntryCount: s.ids.GetEnd(),
+		FreeBytes:         fileSystem.Bavail * uint64(fileSystem.Bsize), CapacityBytes: fileSystem.Blocks * uint64(fileSystem.Bsize),
+	}
 }

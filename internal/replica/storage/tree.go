@@ -39,8 +39,9 @@ type tree struct {
 	// by reading the root after each few blocks, and a snapshot empties it.
 	queue [][]leaf
 
-	// Store.treeMutex guards the remaining fields. keyNumbers maps each element of
-	// treeHead.publicKeys to its position plus 1.
+	// hashMutex serializes hashQueuedLeaves, and guards the remaining fields.
+	hashMutex sync.Mutex
+	// keyNumbers maps each element of treeHead.publicKeys to its position plus 1.
 	keyNumbers map[[32]byte]uint64
 	// unwritten has the records of each level that the running append has completed.
 	unwritten [levelCount][][]byte
@@ -90,7 +91,7 @@ func openTree(directory string, cacheSlots int, edge *treeEdge) (*tree, error) {
 		return nil, err
 	}
 	for level := range levelCount {
-		t.tables[level] = durable.NewTable(filepath.Join(directory, fmt.Sprintf("level-%d", level)), logFormat)
+		t.tables[level] = durable.NewTable(filepath.Join(directory, fmt.Sprintf("level-%d", level)), logFormat, SegmentSize)
 		if err := t.tables[level].SyncExisting(countRecords(edge.size, level)); err != nil {
 			return nil, err
 		}

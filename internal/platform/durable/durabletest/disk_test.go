@@ -127,10 +127,10 @@ func TestRecordLogKeepsSyncedRecords(t *testing.T) {
 }
 
 func TestTableKeepsSyncedRecords(t *testing.T) {
-	const first = durable.SegmentRecordCount - 2
+	const segmentSize, first = 1 << 10, 1<<10 - 2
 	format := durable.Format{Magic: "TESTTEST", Version: 1}
 	runAtEverySync(t, func(directory string) (stepCount int) {
-		table := durable.NewTable(filepath.Join(directory, "table"), format)
+		table := durable.NewTable(filepath.Join(directory, "table"), format, segmentSize)
 		defer table.Close()
 		for stepCount < 3 && errors.Join(table.Put(first+uint64(stepCount), getStepData(stepCount)), table.Sync()) == nil {
 			stepCount++
@@ -138,7 +138,7 @@ func TestTableKeepsSyncedRecords(t *testing.T) {
 		return stepCount
 	}, func(directory string, stepCount int) {
 		for step := range 3 {
-			record, err := durable.NewTable(filepath.Join(directory, "table"), format).Read(first + uint64(step))
+			record, err := durable.NewTable(filepath.Join(directory, "table"), format, segmentSize).Read(first + uint64(step))
 			isLost := step >= stepCount && errors.Is(err, durable.ErrCorrupt)
 			if !isLost && !bytes.Equal(record, getStepData(step)) {
 				t.Fatalf("after %d steps, record %d has %d bytes and error %v", stepCount, step, len(record), err)

@@ -68,3 +68,34 @@ func BenchmarkFreshSearch(b *testing.B) {
 		assert.RequireNoError(b, index.Close())
 	}
 }
+
+func readWrittenBytes(b *testing.B) (byteCount float64) {
+	counters, err := os.ReadFile("/proc/self/io")
+	if err != nil {
+		b.Skip(err)
+	}
+	assert.RequireValue(fmt.Sscanf(string(counters), "rchar: %f\nwchar: %f", new(float64), &byteCount))
+	return byteCount
+}
+
+// BenchmarkFixedFilterMemory grows an index to a multiple of the pairs for which the filters have
+// memory. Ten years with 8 GiB are the multiple 56.
+func BenchmarkFixedFilterMemory(b *testing.B) {
+	const filteredPairCount, stepsPerMultiple = 1 << 18, 3
+	limits := Limits{MemtablePairs: 1 << 13, UnpartitionedRunPairs: 3 << 13, FilterBytes: filteredPairCount * 6 / 5}
+	for _, multiple := range []int{1, 6, 56} {
+		b.Run(fmt.Sprint(multiple), func(b *testing.B) {
+			index := assert.RequireValue(Open(b.TempDir(), limits, testTreeHead, func(err error) { b.Error(err) }))
+			defer index.Close()
+			var maxReads float64
+			var maxFilterBytes uint64
+			writtenBytes := readWrittenBytes(b)
+			measureGrowth(b, index, multiple*stepsPerMultiple, filteredPairCount/stepsPerMultiple, func(reads float64, statistics Statistics) {
+				maxReads, maxFilterBytes = max(maxReads, reads), max(maxFilterBytes, statistics.FilterBytes)
+			})
+			b.ReportMetric(maxReads, "max-reads")
+			b.ReportMetric(float64(maxFilterBytes)/float64(limits.FilterBytes), "max-memory/limit")
+			b.ReportMetric((readWrittenBytes(b)-writtenBytes)/float64(index.GetEnd()), "written-bytes/pair")
+		})
+	}
+}

@@ -113,16 +113,18 @@ func (x *Index) releaseRuns(sources []*run) {
 //
 // A small run costs a search only its filter's false positives, and is due when the
 // newer runs have its size. A run of a partition costs a read once the filters exceed
-// the memory, so it is due when they have a quarter of its size. The caller holds mutex.
+// the memory, so it is due when they have a quarter of its size, or if selectOverfullPartition
+// returns its partition. The caller holds mutex.
 func (x *Index) selectMerge(within partition) (sources []*run) {
 	runs := slices.DeleteFunc(slices.Clone(x.runs), func(r *run) bool { return r.Partition != within })
+	isOverfull := within != allFingerprints && within == x.selectOverfullPartition()
 	end, newerCount := len(runs), uint64(0)
 	for i, candidate := range slices.Backward(runs) {
 		if candidate.isMerging || candidate.isDamaged.Load() {
 			end, newerCount = i, 0
 			continue
 		}
-		isDue := newerCount >= candidate.PairCount || within != allFingerprints && 4*newerCount >= candidate.PairCount
+		isDue := isOverfull || newerCount >= candidate.PairCount || within != allFingerprints && 4*newerCount >= candidate.PairCount
 		newerCount += candidate.PairCount
 		// Runs are split in order, so that those of each partition stay contiguous.
 		if isDue && end-i > 1 && (i == 0 || !x.needsSplit(within, newerCount)) {
@@ -130,6 +132,26 @@ func (x *Index) selectMerge(within partition) (sources []*run) {
 		}
 	}
 	return sources
+}
+
+// selectOverfullPartition bounds the reads of a search at any size. The oldest run of a partition, its
+// base, may lack a filter, and all other runs must have one. Once those need 7/8 of FilterBytes, it returns
+// the partition in which they are largest, and otherwise allFingerprints. The caller holds mutex.
+func (x *Index) selectOverfullPartition() (selected partition) {
+	var hasBase [partitionCount + 1]bool
+	var filterSizes [partitionCount + 1]uint64
+	var totalSize uint64
+	for _, listed := range x.runs {
+		if hasBase[listed.Partition] || !isPartitioned(listed) {
+			filterSizes[listed.Partition] += listed.estimateFilterSize()
+			totalSize += listed.estimateFilterSize()
+		}
+		hasBase[listed.Partition] = true
+	}
+	if totalSize <= x.limits.FilterBytes/8*7 {
+		return allFingerprints
+	}
+	return partition(1 + slices.Index(filterSizes[1:], slices.Max(filterSizes[1:])))
 }
 
 func (x *Index) needsSplit(within partition, pairCount uint64) bool {

@@ -27,7 +27,7 @@ func waitForFilters(t testing.TB, index *Index) Statistics {
 }
 
 // measureFreshSearch returns the pages read for each fingerprint that the index lacks.
-func measureFreshSearch(t *testing.T, index *Index) float64 {
+func measureFreshSearch(t testing.TB, index *Index) float64 {
 	random, fingerprints := rand.New(rand.NewPCG(13, 14)), make([]uint64, 20_000)
 	for i := range fingerprints {
 		fingerprints[i] = random.Uint64() >> (64 - FingerprintBits)
@@ -57,6 +57,37 @@ func TestFiltersSaveReadsWithinMemoryLimit(t *testing.T) {
 		}
 		assert.RequireNoError(t, errors.Join(log.searchAllPairs(t, index), index.Close()))
 	}
+}
+
+// measureGrowth inserts stepCount times stepSize random pairs. After each step, once the merges have
+// ended, it calls visit with the reads of a fresh fingerprint.
+func measureGrowth(t testing.TB, index *Index, stepCount, stepSize int, visit func(reads float64, statistics Statistics)) {
+	random, pairs := rand.New(rand.NewPCG(15, 16)), make([]Pair, stepSize)
+	index.RecordTreeHead(testTreeHead)
+	for range stepCount {
+		for i := range pairs {
+			pairs[i] = Pair{Fingerprint: random.Uint64() >> (64 - FingerprintBits), Index: index.GetEnd() + uint64(i)}
+		}
+		assert.RequireNoError(t, index.Insert(pairs, 0))
+		flushIndex(t, index)
+		waitForMerges(index)
+		statistics := waitForFilters(t, index)
+		visit(measureFreshSearch(t, index), statistics)
+	}
+}
+
+// The index grows to 20 times the pairs for which the filters have memory.
+func TestFreshSearchReadsOneRunAtAnySize(t *testing.T) {
+	t.Parallel()
+	const stepSize = 8000
+	limits := Limits{MemtablePairs: stepSize / 2, UnpartitionedRunPairs: stepSize - 1, FilterBytes: stepSize * 6 / 5}
+	index := assert.RequireValue(Open(t.TempDir(), limits, testTreeHead, func(err error) { t.Error(err) }))
+	defer index.Close()
+	measureGrowth(t, index, 20, stepSize, func(reads float64, statistics Statistics) {
+		if reads > 1.1 || statistics.UnfilteredRunCount > partitionCount {
+			t.Fatalf("with %d pairs a fresh fingerprint costs %.3f reads, expected at most 1.1: %+v", index.GetEnd(), reads, statistics)
+		}
+	})
 }
 
 func TestFilterOfSeveralShardsHasEveryPair(t *testing.T) {

@@ -26,7 +26,7 @@ func openTestIndex(t *testing.T, directory string) *Index {
 	return index
 }
 
-func flushIndex(t *testing.T, index *Index) {
+func flushIndex(t testing.TB, index *Index) {
 	assert.RequireNoError(t, errors.Join(index.Freeze(), index.WaitDurable(index.GetEnd())))
 }
 

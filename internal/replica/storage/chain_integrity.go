@@ -1,0 +1,94 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+func (c *chainStore) countRanges() uint64 { return c.GetHeight()/blocksPerRange + 1 }
+
+func (c *chainStore) verifyRange(number uint64, throttle throttleFunc) error {
+	begin, end := c.getRetainedBlocks(number)
+	return c.verifyBlocks(begin, end, throttle)
+}
+
+func (c *chainStore) repairRange(number uint64) error {
+	begin, end := c.getRetainedBlocks(number)
+	gapErr := c.repairBlocks(begin, end)
+	// The range below can proceed even if another gap keeps this one damaged.
+	if _, err := c.blocks.readHeader(begin); err == nil && number > 0 {
+		c.repairer.damage.resumeRepair(dataRange{blockRange, number - 1})
+	}
+	if err := cmp.Or(c.replaceForeignBlocks(begin, end), gapErr); err != nil {
+		return err
+	}
+	return c.verifyRange(number, skipThrottling)
+}
+
+// getRetainedBlocks returns the blocks [begin, end) of the range with number that exist and are not archived.
+func (c *chainStore) getRetainedBlocks(number uint64) (begin, end uint64) {
+	return max(number*blocksPerRange, c.getArchivedHeight()+1), min((number+1)*blocksPerRange, c.GetHeight()+1)
+}
+
+// foreignBlockError reports an intact block that is not the parent of the next one. One
+// of them is from a file of another cluster or history.
+type foreignBlockError struct{ height uint64 }
+
+func (e *foreignBlockError) Error() string {
+	return fmt.Sprintf("%v: block %d is not the parent of the next stored block", ErrCorrupt, e.height)
+}
+
+func (*foreignBlockError) Unwrap() error { return ErrCorrupt }
+
+// checkParentLink passes over a block at height, or its child, that is unreadable.
+func checkParentLink(reader recordReader, height uint64) error {
+	parent, parentErr := readBlockHeader(reader, height)
+	child, childErr := readBlockHeader(reader, height+1)
+	if parentErr == nil && childErr == nil && parent.Block.ComputeDigest() != child.Block.Parent {
+		return &foreignBlockError{height}
+	}
+	return nil
+}
+
+// CheckBlock schedules a repair if the block at height is damaged, or is not the parent of the next one.
+func (c *chainStore) CheckBlock(height uint64) {
+	if checkHeight(height, c.GetHeight()) == nil {
+		_ = c.checkBlockRead(height, c.verifyBlocks(height, height+1, skipThrottling))
+	}
+}
+
+// verifyBlocks returns the first damage of the blocks [begin, end) or else, since a child
+// authenticates its parent, the highest foreignBlockError. It skips the missing blocks.
+func (c *chainStore) verifyBlocks(begin, end uint64, throttle throttleFunc) (foreignErr error) {
+	cursor := c.blocks.table.NewCursor()
+	defer cursor.Close()
+	missing := c.progress.current.Load()
+	var parent *protocol.Block // nil after a missing block
+	for height := begin; height < end; height++ {
+		if missing.isMissing(height) {
+			parent = nil
+			continue
+		}
+		record, err := cursor.Read(height)
+		if err = errors.Join(err, throttle(len(record))); err != nil {
+			return err
+		}
+		header, err := parseBlockHeader((*cryptobyte.String)(&record), height)
+		if err != nil {
+			return err
+		}
+		if parent != nil && parent.ComputeDigest() != header.Block.Parent {
+			foreignErr = &foreignBlockError{parent.Height}
+		}
+		parent = header.Block
+	}
+	if parent == nil || end > c.GetHeight() || missing.isMissing(end) {
+		return foreignErr
+	}
+	return cmp.Or(checkParentLink(cursor, end-1), foreignErr)
+}
