@@ -21,6 +21,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Transport under packet loss](transport.md)
 - [Hundreds of clients that connect together](many-connections.md)
 - [Catching up at the speed of the link](transfer.md)
+- [A measured window for catching up](catch-up-window.md)
 - [Returning parties on separate machines](reference-runs.md)
 - [The time that a restart takes](restart-time.md)
 
@@ -63,6 +64,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Storage layout](storage-layout.md)
 - [A log for years](long-log.md)
 - [A log for ten years: a design](ten-year-log.md)
+- [The store's components, a fixed memory for filters, and a bounded status](store-components.md)
 - [Filters for the request ID index](id-filters.md)
 - [Keeping the request ID index complete](index-completeness.md)
 - [A test disk that loses unsynced writes](power-loss-tests.md)

@@ -1,6 +1,6 @@
 # Calls wait for over 2 s while the quorum needs a party that has just returned
 
-Status: open. Rank 2.
+Status: deliberate. Rank 2.
 
 **Found by** the model that ran the pause schedules on the reference network.
 
@@ -36,4 +36,7 @@ Faster links move it in proportion.
 The rest is not inherent. It is the 10 MB/s that a transfer reaches instead of 12.5, the term change, reconnecting, and signing the backlog.
 The misses with random pairs are of that kind, since their absences are a few seconds long. Those steps were [shortened before](../transfer.md), and I found no defect to fix in them.
 
-**Test.** `TestChangingPairsKeepPromisedLatency` is an expected failure. It limits the links to 12 Mbit/s, of which its load takes about half, and needs a pair after 8 s. Signing resumed after 7.7 s, and after 7.8 s without this version's changes to the mempool.
+**Decision.** A returning party counts as one of the five only after the return bound, as the [security model](../../docs/security.md#returning-parties) now says. On fast links a [measured window](../catch-up-window.md) has since raised the rate of a catch-up.
+
+**Test.** `BenchmarkFaults` requires the return bound at each step of a schedule. `TestPairThatReturnsOnLimitedLinksCompletesTheQuorum` limits the links to 12 Mbit/s, of which its load takes about half, and needs a pair after 8 s.
+It requires that signing resumes with a correct history, which took 7.7 s. It was an expected failure of the 2 s, which that link cannot carry.

@@ -1,6 +1,6 @@
 # A long round trip counts as congestion, so a trickling peer delays a catch-up for longer
 
-Status: open. Rank 2.
+Status: fixed. Rank 2.
 
 **Found by** a model that tested [the fix that caused it](hedges-prolong-catch-up.md) on real processes.
 
@@ -9,6 +9,7 @@ At 12 Mbit/s and 30 ms beside such peers it took over 30 s with and without the 
 
 **Cause.** Any estimate of 333 ms counts as congestion, so a request is hedged by age after 6 s.
 
-**Attempts.** None. The fix stays, since without it a party could fail to catch up with no faulty peer. Comparing the estimate with the lowest round trip would tell the cases apart.
+**Fix.** Each connection measures its least round trip. Only an estimate that is 333 ms above the third-lowest of those counts as congestion, and the cap of a sample is relative to it too.
+The window of ranges now follows the link, which shortens the queue on a slow one. [The measurements](../catch-up-window.md) include both cases.
 
-**Test.** `TestDistantPeersAreNotTakenForCongestion` in `internal/replica/transfer` is an expected failure.
+**Test.** `TestDistantPeersAreNotTakenForCongestion` in `internal/replica/transfer` failed without the fix.

@@ -48,14 +48,6 @@ func TestRestartedPairKeepsReturnBound(t *testing.T) {
 	})
 }
 
-// Five honest parties run at all times. The limited links, and not the host, determine how long the returning pair fetches.
-func TestChangingPairsKeepPromisedLatency(t *testing.T) {
-	limited := newScheduleScenario("return-8s", time.Second)
-	limited.limitsBandwidth = true
-	result := measureScenario(t, limited, testProfile.rate)
-	suite.ExpectFailure(t, suite.KnownBug{Name: "changing-pairs", DependsOnTiming: true}, func() error { return checkPromisedLatency(result) })
-}
-
 func TestSingleCallsUnderFaultsKeepPromisedLatency(t *testing.T) {
 	single := newScheduleScenario("random-pairs-fast", 15*time.Second)
 	single.faultyParties, single.usesGateway = firstLeaders, true

@@ -117,11 +117,16 @@ func (n *Network) SetRoundTrip(first, second protocol.PartyID, roundTrip time.Du
 
 // SetBandwidth limits what each party sends, and what it receives; 0 removes the limits.
 func (n *Network) SetBandwidth(megabitsPerSecond int) {
+	for _, id := range protocol.AllParties.ListMembers() {
+		n.SetPartyBandwidth(id, megabitsPerSecond)
+	}
+}
+
+// SetPartyBandwidth is SetBandwidth for one party.
+func (n *Network) SetPartyBandwidth(id protocol.PartyID, megabitsPerSecond int) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for _, id := range protocol.AllParties.ListMembers() {
-		n.inbound[id].megabitsPerSecond, n.outbound[id].megabitsPerSecond = megabitsPerSecond, megabitsPerSecond
-	}
+	n.inbound[id].megabitsPerSecond, n.outbound[id].megabitsPerSecond = megabitsPerSecond, megabitsPerSecond
 }
 
 // SetBlackholed drops or passes every packet that node from sends to node to.

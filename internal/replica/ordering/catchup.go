@@ -8,12 +8,12 @@ import (
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/state"
+	"github.com/purlane/custody/internal/replica/transfer"
 )
 
 const (
-	// maxOpenRanges are fetched or prepared at once. With payouts, they are about what
-	// 100 Mbit/s carry in 40 ms. More would queue in front of live traffic on a slow link.
-	maxOpenRanges = 8
+	// maxOpenRanges bounds the ranges that are fetched or prepared at once.
+	maxOpenRanges = transfer.MaxRangeWindow
 	// A response with minBacklogHeaders is probably not the last of a catch-up.
 	minBacklogHeaders = 256
 )
@@ -26,7 +26,7 @@ func (h *Host) dispatchCatchUp(isCoreBlocked bool) {
 		l.isFetchingHeaders = true
 		h.headerRequests <- chainHeight + 1
 	}
-	for l.pool.GetOpenRangeCount() < maxOpenRanges {
+	for l.pool.GetOpenRangeCount() == 0 || l.pool.GetOpenRangeCount() < h.config.Transfer.GetRangeWindow() {
 		locations := l.pool.TakeRange()
 		if len(locations) == 0 {
 			return

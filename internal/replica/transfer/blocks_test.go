@@ -4,16 +4,15 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/assert"
-	"github.com/purlane/custody/test/suite"
 )
 
 // readChain fetches all of expected, and returns the number of calls of FetchHeaders.
@@ -196,7 +195,7 @@ func TestCongestedLinkCausesNoHedgeByAge(t *testing.T) {
 	const responseTime = 3 * time.Second
 	service := New(discardLogger, nil)
 	for party := protocol.PartyID(1); party < protocol.PartyCount; party++ {
-		service.peers[party] = peer{conn: new(transport.Conn), open: []openRequest{{sentAt: time.Now().Add(-responseTime)}}}
+		service.peers[party] = peer{conn: new(transport.Conn), open: []openRequest{{sentAt: time.Now().Add(-responseTime)}}, leastRoundTrip: 30 * time.Millisecond}
 		service.deliverResponse(party, nil)
 	}
 	if maxAge := maxAgeFactor * service.getUsualLatency(service.peers[1].measuredAt); maxAge <= responseTime || maxAge+2*maxAge >= fetchTimeout {
@@ -204,16 +203,42 @@ func TestCongestedLinkCausesNoHedgeByAge(t *testing.T) {
 	}
 }
 
-func TestDistantPeersAreNotTakenForCongestion(t *testing.T) {
-	const roundTrip = 350 * time.Millisecond
-	service, now := New(discardLogger, nil), time.Now()
-	for party := protocol.PartyID(1); party < protocol.PartyCount; party++ {
-		service.peers[party] = peer{conn: new(transport.Conn), latency: roundTrip, measuredAt: now}
-	}
-	suite.ExpectFailure(t, suite.KnownBug{Name: "distance-counts-as-congestion"}, func() error {
-		if actual := service.getUsualLatency(now); actual != roundTrip {
-			return fmt.Errorf("the usual latency is %s, expected the round trip of %s", actual, roundTrip)
+// receiveResponses gives each peer a response after each of the delays.
+func receiveResponses(service *Service, delays ...time.Duration) {
+	for _, delay := range delays {
+		for party := protocol.PartyID(1); party < protocol.PartyCount; party++ {
+			service.peers[party].conn = new(transport.Conn)
+			service.peers[party].open = []openRequest{{sentAt: time.Now().Add(-delay)}}
+			service.deliverResponse(party, nil)
 		}
-		return nil
+	}
+}
+
+func TestDistantPeersAreNotTakenForCongestion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 350 * time.Millisecond
+		service := New(discardLogger, nil)
+		receiveResponses(service, roundTrip, roundTrip)
+		if actual := service.getUsualLatency(time.Now()); actual != roundTrip {
+			t.Errorf("the usual latency is %s, expected the round trip of %s", actual, roundTrip)
+		}
+		receiveResponses(service, 3*time.Second, 3*time.Second)
+		if actual := service.getUsualLatency(time.Now()); actual != congestedLatency {
+			t.Errorf("the usual latency is %s after responses of 3 s, expected congestedLatency, %s", actual, congestedLatency)
+		}
 	})
+}
+
+func TestNewConnectionMeasuresTheRoundTrip(t *testing.T) {
+	client := startClient(t, identities.Genesis, func(_ protocol.PartyID, conn *transport.Conn) { serveStore(conn, new(testChain)) })
+	isMeasured := func() bool {
+		client.mutex.Lock()
+		defer client.mutex.Unlock()
+		return client.getPathRoundTrip() > 0
+	}
+	for start := time.Now(); !isMeasured(); time.Sleep(time.Millisecond) {
+		if time.Since(start) > time.Minute {
+			t.Fatal("the round trip is unknown although no fetch has delayed the probes")
+		}
+	}
 }

@@ -15,6 +15,9 @@ const (
 	// the link of one requester.
 	minRate = 4 << 20
 	maxRate = 1 << 30
+	// Above minRateEntryRate entries a second the lowest rate grows in proportion, as the required link does.
+	// A returning party has then missed that much more, and a busy host's delays look like congestion.
+	minRateEntryRate = 16_000
 	// budgetBurst is the part of its share that a requester may use in advance.
 	budgetBurst = 100 * time.Millisecond
 	// An answer costs at least the time in which minRate sends minCost bytes, and one byte for
@@ -31,6 +34,12 @@ type Load struct {
 	IsCongested bool
 	// Unavailable are the peers that are unreachable, silent or not voting.
 	Unavailable protocol.PartySet
+	// EntryRate is the recent number of entries for each second of block time.
+	EntryRate float64
+}
+
+func (l Load) getLowestRate() float64 {
+	return min(minRate*max(l.EntryRate/minRateEntryRate, 1), maxRate)
 }
 
 // Budget divides one rate equally among the requesters that are being served. The
@@ -39,8 +48,8 @@ type Load struct {
 //
 // While two other parties are unavailable, a requester has no limit. Nothing is signed
 // without it, so its catch-up is the live traffic. Two faulty parties cannot exempt themselves.
-// Of exactly three unavailable parties, the quorum needs only one, and a server cannot tell
-// which. So each gets the rate divided by the number of the others that are catching up.
+// If those two are catching up too, the quorum needs only one of the three, and a server cannot
+// tell which. So the requester gets the rate divided by the number of them that are catching up.
 type Budget struct {
 	mutex sync.Mutex // guards the fields below
 	load  Load
@@ -55,7 +64,7 @@ type Budget struct {
 func (b *Budget) SetLoad(load Load) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.load = load
+	b.load, b.rate = load, max(b.rate, load.getLowestRate())
 }
 
 // WaitForTurn waits until requester may get an answer, of any size. So an occasional
@@ -84,7 +93,7 @@ func (b *Budget) ChargeAnswer(requester protocol.PartyID, sentBytes, readBytes i
 	debt := max(b.fullAt[requester].Sub(now), 0) + time.Duration(max(sendSeconds, workSeconds)*float64(time.Second))
 	b.fullAt[requester] = now.Add(debt)
 	if b.load.IsCongested {
-		b.rate = max(b.rate-8*cost, minRate)
+		b.rate = max(b.rate-8*cost, b.load.getLowestRate())
 	} else if debt > budgetBurst && sendSeconds >= workSeconds {
 		b.rate = min(b.rate+cost, maxRate)
 	}
@@ -101,7 +110,7 @@ func (b *Budget) countRateShares(now time.Time, requester protocol.PartyID) (sha
 				shareCount++
 			}
 		}
-	case others.Count() == protocol.MaxFaulty && b.load.Unavailable.Contains(requester):
+	case others.Count() == protocol.MaxFaulty:
 		for _, other := range others.ListMembers() {
 			if now.Sub(b.answeredAt[other]) < requesterIdleTimeout {
 				shareCount++

@@ -2,14 +2,12 @@ package transfer
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/test/suite"
 )
 
 // floodBudget returns the bytes a second that each requester gets, if it always asks for
@@ -133,20 +131,31 @@ func TestSmallAnswersDoNotRaiseTheRate(t *testing.T) {
 	})
 }
 
-// Party 1 catches up, and parties 2 and 3 claim to do so too. Only party 2 requests data.
-func TestSoleRequesterThatClaimsNotToVoteStaysWithinTheBudget(t *testing.T) {
+// Party 1 is away, and party 3 claims not to vote. So four honest parties run, and only
+// party 1's catch-up needs protection from party 2, whatever that claims about itself.
+func TestFaultyRequesterIsLimitedOnceTheHonestPartyFetches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget, start := &Budget{rate: minRate}, time.Now()
-		budget.SetLoad(Load{IsCongested: true, Unavailable: protocol.NewPartySet(1, 2, 3)})
-		budget.ChargeAnswer(2, minRate, 0)
-		if err := budget.WaitForTurn(t.Context(), 2); err != nil {
-			t.Fatal(err)
-		}
-		suite.ExpectFailure(t, suite.KnownBug{Name: "sole-liar-has-no-transfer-limit"}, func() error {
-			if time.Since(start) == 0 {
-				return errors.New("party 2 need not wait after an answer of minRate bytes")
+		for _, unavailable := range []protocol.PartySet{protocol.NewPartySet(1, 2, 3), protocol.NewPartySet(1, 3)} {
+			budget, start := &Budget{rate: minRate}, time.Now()
+			budget.SetLoad(Load{IsCongested: true, Unavailable: unavailable})
+			budget.ChargeAnswer(1, 0, 0)
+			budget.ChargeAnswer(2, minRate, 0)
+			err := budget.WaitForTurn(t.Context(), 2)
+			if actual, expected := time.Since(start), time.Second-budgetBurst; err != nil || actual != expected {
+				t.Errorf("party 2 waited for %s with error %v while %s are unavailable, expected %s", actual, err, unavailable, expected)
 			}
-			return nil
-		})
+		}
+	})
+}
+
+func TestLowestRateFollowsTheEntryRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := &Budget{rate: minRate}
+		for _, c := range []struct{ entryRate, expected float64 }{{12_000, minRate}, {100_000, 6.25 * minRate}, {0, minRate}} {
+			budget.SetLoad(Load{IsCongested: true, EntryRate: c.entryRate})
+			if actual := floodBudget(t, budget, 20*time.Second, 64<<10)[0]; actual < 0.95*c.expected || actual > 1.05*c.expected {
+				t.Errorf("the requester got %.0f bytes a second at %.0f entries a second, expected %.0f", actual, c.entryRate, c.expected)
+			}
+		}
 	})
 }

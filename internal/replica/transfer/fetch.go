@@ -19,10 +19,10 @@ const (
 	// A peer that trickles bytes is not silent. Its request is hedged at maxAgeFactor
 	// times the usual latency, which congestion of the own link raises too.
 	maxAgeFactor = 3
-	// An estimate of saturatedEstimate may stand for any latency, since maxSample caps its samples. The own link
-	// is then congested, and congestedLatency is assumed: each needless hedge would delay all responses further.
-	saturatedEstimate = maxSample * 2 / 3
-	congestedLatency  = 2 * time.Second
+	// An estimate of saturatedDelay above the least round trip may stand for any latency, since maxSample caps its samples.
+	// The own link is then congested, and congestedLatency is assumed: each needless hedge would delay all responses further.
+	saturatedDelay   = maxSample * 2 / 3
+	congestedLatency = 2 * time.Second
 	// fetchTimeout ends a fetch for which only silent peers remain. The largest
 	// record needs a third of it at the lowest rate of a server.
 	fetchTimeout = 20 * time.Second
@@ -161,7 +161,7 @@ func (s *Service) getUsualLatency(now time.Time) time.Duration {
 		return defaultLatency
 	}
 	slices.Sort(latencies)
-	if latencies[protocol.MaxFaulty] >= saturatedEstimate {
+	if latencies[protocol.MaxFaulty]-s.getPathRoundTrip() >= saturatedDelay {
 		return congestedLatency
 	}
 	return max(latencies[protocol.MaxFaulty], defaultLatency)

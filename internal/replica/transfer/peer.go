@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -19,7 +20,8 @@ const (
 	// latencyHalfLife is the time in which an estimate moves halfway back to
 	// defaultLatency, so that a peer which was slow once is asked again.
 	latencyHalfLife = 2 * time.Second
-	// maxSample bounds the effect of a response that has waited through a pause of either party.
+	// maxSample bounds a sample's excess over the least round trip, and so the effect of a response
+	// that has waited through a pause of either party.
 	maxSample = maxSilence / 2
 	// maxLatency caps an estimate. A peer that sends invalid data gets it at once.
 	maxLatency = time.Hour
@@ -34,6 +36,8 @@ type peer struct {
 	// latency is the estimated time of a response, as of measuredAt.
 	latency    time.Duration
 	measuredAt time.Time
+	// leastRoundTrip is the shortest time of a response on conn, at most maxSample, or 0 before the first.
+	leastRoundTrip time.Duration
 }
 
 type openRequest struct {
@@ -90,16 +94,22 @@ func (p *peer) sendRequest(now time.Time, frame []byte, replies chan<- reply) {
 	p.conn.SendFrame(frame)
 }
 
-// probeIdlePeers sends an empty request to each peer that has not been measured recently.
-// One round trip into a catch-up, the peers that have just stopped therefore rank last.
-// A peer with a high estimate gets none, because an empty response would clear its record.
+// sendProbe sends an empty request, unless the estimate is high: an empty response would clear that record.
+func (p *peer) sendProbe(now time.Time) {
+	if p.estimateLatency(now) < maxSilence {
+		p.sendRequest(now, nil, nil)
+	}
+}
+
+// probeIdlePeers probes each peer that has not been measured recently. One round trip into
+// a catch-up, the peers that have just stopped therefore rank last.
 func (s *Service) probeIdlePeers() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
 	for i := range s.peers {
-		if p := &s.peers[i]; p.isUsable() && len(p.open) == 0 && now.Sub(p.measuredAt) > health.RetryInterval && p.estimateLatency(now) < maxSilence {
-			p.sendRequest(now, nil, nil)
+		if p := &s.peers[i]; p.isUsable() && len(p.open) == 0 && now.Sub(p.measuredAt) > health.RetryInterval {
+			p.sendProbe(now)
 		}
 	}
 }
@@ -109,6 +119,8 @@ func (s *Service) receiveResponses(party protocol.PartyID, conn *transport.Conn)
 	p := &s.peers[party]
 	s.mutex.Lock()
 	p.conn = conn
+	// The probe measures the round trip before any bulk response can queue in front of it.
+	p.sendProbe(time.Now())
 	close(s.connected)
 	s.connected = make(chan struct{})
 	s.mutex.Unlock()
@@ -132,7 +144,7 @@ func (s *Service) receiveResponses(party protocol.PartyID, conn *transport.Conn)
 	for _, request := range p.open {
 		request.sendReply(reply{party: party})
 	}
-	p.conn, p.open = nil, nil
+	p.conn, p.open, p.leastRoundTrip = nil, nil, 0
 }
 
 // deliverResponse returns false if party has no open request.
@@ -145,8 +157,9 @@ func (s *Service) deliverResponse(party protocol.PartyID, response *wire.StoreRe
 	}
 	request := p.open[0]
 	p.open = p.open[1:]
+	sample := min(now.Sub(request.sentAt), p.leastRoundTrip+maxSample)
+	p.leastRoundTrip = min(cmp.Or(p.leastRoundTrip, sample), sample)
 	// The earlier estimate counts for half, and for less once it is old.
-	sample := min(now.Sub(request.sentAt), maxSample)
 	p.setLatency(now, sample+time.Duration(p.getWeight(now)/2*float64(p.latency-sample)))
 	request.sendReply(reply{party, response})
 	return true

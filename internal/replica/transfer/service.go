@@ -43,6 +43,7 @@ type Service struct {
 	peers [protocol.PartyCount + 1]peer
 	// fetchedFrameBytes and fetchedRequestCount are decaying sums over the recent ranges.
 	fetchedFrameBytes, fetchedRequestCount float64
+	fetchedRanges                          rangeCounter
 	// isPending is true while this party is not a member yet.
 	isPending bool
 	// connected is closed and replaced whenever a connection begins.

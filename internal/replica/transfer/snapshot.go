@@ -87,10 +87,14 @@ func (s *Service) isFarAhead(height, treeSize uint64, store *storage.Store) bool
 	return isReplaySlower && height > ownHeight && treeSize >= store.GetSize()+minSnapshotEntryDistance
 }
 
-// recordEnvelopes keeps a moving average of the size of the requests that are replayed.
+// recordEnvelopes keeps a moving average of the size of the requests that are replayed,
+// and counts the range for the window.
 func (s *Service) recordEnvelopes(envelopes []*protocol.Envelope) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if len(envelopes) > 0 {
+		s.fetchedRanges.addRange(time.Now(), s.getTargetLatency())
+	}
 	s.fetchedFrameBytes -= s.fetchedFrameBytes / 64
 	s.fetchedRequestCount -= s.fetchedRequestCount / 64
 	for _, envelope := range envelopes {

@@ -16,7 +16,7 @@ const (
 	// rangeBytes is the size at which a range ends, also in the middle of a block.
 	rangeBytes = 256 << 10
 	// lookaheadBytes is the prefix of the unapplied blocks whose envelopes are fetched.
-	lookaheadBytes = 16 << 20
+	lookaheadBytes = 32 << 20
 	// An envelope in a range is not fetched by digest for rangeGracePeriods, or until no
 	// range has been taken for lastRangeGracePeriods and its transfer time. The host takes
 	// one for each that it completes, so a second copy then competes with few others.

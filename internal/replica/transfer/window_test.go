@@ -1,0 +1,57 @@
+package transfer
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// simulateLink keeps the window of ranges open for duration, on a link that carries one in each
+// transferTime. It returns the link's utilization in the second half, and the last range's wait for the link.
+func simulateLink(service *Service, roundTrip, transferTime, duration time.Duration) (utilization float64, queueDelay time.Duration) {
+	var arrivals []time.Time
+	var idleAt time.Time
+	start, arrivedCount := time.Now(), 0
+	for time.Since(start) < duration {
+		for len(arrivals) < service.GetRangeWindow() {
+			queueDelay = max(time.Until(idleAt), 0)
+			idleAt = time.Now().Add(queueDelay + transferTime)
+			arrivals = append(arrivals, idleAt.Add(roundTrip))
+		}
+		time.Sleep(time.Until(arrivals[0]))
+		arrivals = arrivals[1:]
+		service.recordEnvelopes([]*protocol.Envelope{{}})
+		if time.Since(start) > duration/2 {
+			arrivedCount++
+		}
+	}
+	return float64(arrivedCount) * float64(transferTime) / float64(duration/2), queueDelay
+}
+
+// A range of payouts has about 70 kB.
+func TestWindowFillsTheLinkWithABoundedQueue(t *testing.T) {
+	for name, link := range map[string]struct{ roundTrip, transferTime, duration time.Duration }{
+		"12 Mbit/s":            {30 * time.Millisecond, 47 * time.Millisecond, 10 * time.Second},
+		"100 Mbit/s":           {30 * time.Millisecond, 5600 * time.Microsecond, 600 * time.Millisecond},
+		"1 Gbit/s":             {30 * time.Millisecond, 560 * time.Microsecond, 600 * time.Millisecond},
+		"100 Mbit/s at 350 ms": {350 * time.Millisecond, 5600 * time.Microsecond, 6 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			service := New(discardLogger, nil)
+			receiveResponses(service, link.roundTrip)
+			// Two faulty peers report a distance that would allow a long queue.
+			service.peers[1].leastRoundTrip, service.peers[2].leastRoundTrip = maxSample, maxSample
+			utilization, queueDelay := simulateLink(service, link.roundTrip, link.transferTime, link.duration)
+			maxQueueDelay := link.roundTrip + 20*time.Millisecond + minRangeWindow*link.transferTime
+			if utilization < 0.95 || queueDelay > maxQueueDelay {
+				t.Errorf("%s: the utilization is %.2f with a queue of %s, expected at least 0.95 with at most %s", name, utilization, queueDelay, maxQueueDelay)
+			}
+			time.Sleep(10 * time.Second)
+			if actual := service.GetRangeWindow(); actual != minRangeWindow {
+				t.Errorf("%s: the window is %d after 10 s without a range, expected %d", name, actual, minRangeWindow)
+			}
+		})
+	}
+}
