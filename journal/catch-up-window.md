@@ -29,10 +29,15 @@ These are seconds. With two other parties down, the servers set no limit.
 | 1 Gbit/s | one party, two others down | 7.8, 8.2, 7.8 | 3.0, 2.6, 2.7 |
 | 1 Gbit/s | a pair, two others down | 8.3, 8.5, 8.6 | 4.7, 4.9, 4.3 |
 | 1 Gbit/s | a pair, five others up and idle | 9.1, 8.9, 8.6 | 6.9, 6.5, 6.8 |
+| 1 Gbit/s | the same, in a build whose [budget](#the-servers-budget) assumes 100,000 payouts/s | | 6.6, 5.9, 5.6 |
+| 100 Mbit/s | a pair, two others down | 1.39, 1.33, 1.44 | 1.32, 1.32, 1.32 |
+| 100 Mbit/s | a pair, beside 8,000 live payouts/s | 2.6, 2.3, 2.1 | 2.3, 1.8, 2.1 |
 | 100 Mbit/s at 350 ms | one party, two peers at 1 Mbit/s; on two cores | 12.1, 11.7, 12.0 | 6.0, 7.5, 5.5 |
 | 12 Mbit/s, 60,000 payouts | the same at 30 ms | 5.1, 4.9, 5.5 | 5.0, 5.2, 4.8 |
 
 One party reaches 500,000 to 580,000 a second, or about 70% of the chain's ceiling, including the first 0.3 s, in which the window grows. A payout costs the party 7.4 µs of CPU time, so a pair saturates the 8 shared cores, and the second row measures those.
+The fourth row is slower than the second, although its budget is above that rate. Two more replicas and a running consensus then share the cores; I did not isolate the cause further.
+On 100 Mbit/s a party reaches 137,000 a second, or 87% of the link. The live load's p99 was 402 to 536 ms before and 350 to 476 ms now, without a miss.
 
 **The goal itself was not measured:** no run had 100,000 live payouts a second, a paused party, or cores of its own for each party. One party's rate is 5 to 20% above what the goal needs, and a paused one first has to reconnect. So the margin is thin.
 The report of over 30 s on 12 Mbit/s beside two trickling peers did not reproduce with either version; this benchmark has payouts, and no live load in that case.
