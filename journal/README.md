@@ -56,6 +56,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Speed and overload of the clients](client-speed.md)
 - [The gateway, verification and reconciliation](gateway-speed.md)
 - [Callers that time out and retry](gateway-retries.md)
+- [The admission stage against stock net/http](gateway-stock-server.md)
 - [Six gateway tests of the release, and two flaky tests](removed-gateway-tests.md)
 - [What the fixes after the third version cost together](cost-of-the-fixes.md)
 

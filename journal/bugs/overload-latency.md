@@ -12,6 +12,6 @@ Status: fixed. Rank 2.
 
 **Second attempt.** The window was halved once an answer took twice the base latency, until the client had measured half of the assumed rate. That passed every model test, and brought this bug's case to 1.7 s. It was no fix: ten times the capacity still gave 2.3 to 3.3 s, and 30 clients 2.2 s or more, since the window fills before such an answer arrives. It could also slow the start of a normal load, which was not measured, so it was not kept.
 
-**Fix.** The parties now [grant credits](../credits.md). All clients together start with 2,048, and fewer if the processors are saturated. Large calls have their own queue, so they cause no refusal of small ones.
+**Fix.** The parties now [grant credits](../credits.md). All clients together start with 2,048, and fewer if the processors are saturated. Large calls have their own queue, so they cause no refusal of small ones. The gateway [charges a batch for its requests](../gateway-stock-server.md#batches-at-a-gateway-that-lacks-cpu-time).
 
 **Test.** `TestOverloadOfAVerySmallClusterKeepsPromisedLatency` and `TestLargeCallsCauseNoRefusalOfSmallOnes` in `internal/sdk`.

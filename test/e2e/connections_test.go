@@ -15,9 +15,11 @@ import (
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/cluster"
+	"github.com/purlane/custody/test/suite"
 )
 
 func TestManyClientsOfOneSubmitter(t *testing.T) {
+	suite.RequireFull(t)
 	cluster.RunInParallel(t)
 	running := cluster.Start(t, devnet.Options{KeyCount: 1})
 
