@@ -77,6 +77,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Monitors while parties pause, and one publisher at a time](monitors-and-publishers.md)
 - [Monitor and audit: proving forks without blaming the honest](monitor.md)
 - [Following a busy key](key-following.md)
+- [Auditing from a checkpoint](audit-from-checkpoint.md)
 
 ## Operating
 
@@ -87,6 +88,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Telling banks about a void](voids.md)
 - [Saying whether the cluster can sign](signing-health.md)
 - [Upgrading from earlier versions](upgrade.md)
+- [Separating the installation of a version from its activation](activation.md)
 
 ## Tests and measurements
 

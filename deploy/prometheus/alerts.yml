@@ -42,6 +42,13 @@ groups:
         annotations:
           summary: "{{ $labels.party }} has the problem {{ $labels.cause }}, seen by {{ $labels.instance }}."
           runbook: reading-custody-status
+      - alert: CustodySignerOutdated
+        expr: custody_supported_rules_version < custody_rules_version
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A signer of {{ $labels.instance }} is too old for the active rules."
+          runbook: reading-custody-status
       - alert: CustodyNoSpareParty
         expr: custody_connected_peers <= 4
         for: 1m

@@ -279,3 +279,14 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: "The merges of the request ID index of a do not keep its filters within their memory, so a fresh ID can cost several disk reads.", runbook: sizing}
+  - interval: 1m
+    input_series:
+      - {series: 'custody_rules_version{instance="a"}', values: 4x20 5x30}
+      - {series: 'custody_supported_rules_version{instance="a"}', values: 4x51}
+    alert_rule_test:
+      - {alertname: CustodySignerOutdated, eval_time: 20m}
+      - alertname: CustodySignerOutdated
+        eval_time: 24m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "A signer of a is too old for the active rules.", runbook: reading-custody-status}
