@@ -27,7 +27,7 @@ All figures below are simulated, at a round trip of 30 ms, with an envelope ever
 | two parties send only keepalives, one disk 150 ms | 17, then 25 to 26 | 1,748 to 1,886 | 15, then 29 to 32 | 1,614 to 1,700 |
 | a paused pair follows the leader | 22 to 26, then 50 to 56 | 222 | 26, then 54 | 222 to 223 |
 
-"Now" includes [the removed wait for the vote log](serial-fsyncs.md), which is worth about one fsync time.
+"Now" includes [the removed wait for the vote log](serial-fsyncs.md), which is worth about one fsync time, but not yet its overlapping fsyncs.
 
 ## What to measure
 

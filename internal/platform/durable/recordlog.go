@@ -2,7 +2,6 @@ package durable
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -27,6 +26,9 @@ const (
 	syncMarkerSize   = markerPrefixSize + 8 + ChecksumSize
 )
 
+// MaxConcurrentSyncs is the number of a RecordLog's fsyncs that can run at once.
+const MaxConcurrentSyncs = 2
+
 // RecordLog is a checksummed append-only file of opaque records. It is safe for
 // concurrent use. After a failed write or fsync, every write fails.
 //
@@ -38,40 +40,67 @@ const (
 type RecordLog struct {
 	path       string
 	inspection Inspection
-	// syncMutex serializes Sync, Replace and Close. It is acquired before mutex,
-	// which is not held during the fsync of Sync.
-	syncMutex sync.Mutex
+	// syncMutex is shared during an fsync, and exclusive while file changes. It is acquired
+	// before mutex, which is not held during the fsync of Sync.
+	syncMutex sync.RWMutex
+	// syncFiles has the idle ones of MaxConcurrentSyncs further descriptors of file. Linux reports
+	// a failed write once for each, so two fsyncs of one descriptor could hide it from each other.
+	syncFiles chan *os.File
 
 	mutex        sync.Mutex
 	file         *os.File
 	markerPrefix []byte
 	length       int64
-	isDirty      bool
-	buffer       []byte
-	err          error
+	// recordsEnd is the end of the last record, and syncedLength the highest length that an fsync has covered.
+	recordsEnd, syncedLength int64
+	buffer                   []byte
+	err                      error
 }
 
 // OpenRecordLog opens the log at path, or durably creates it, and returns its
 // records, all durable. It drops a torn tail. Damage to synced records, and a
 // sector that cannot be read, are ErrCorrupt.
 func OpenRecordLog(path string) (*RecordLog, [][]byte, error) {
-	l := &RecordLog{path: path}
+	l := &RecordLog{path: path, syncFiles: make(chan *os.File, MaxConcurrentSyncs)}
 	var records [][]byte
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = l.replaceFile(nil, readFileIdentity)
 	} else if err == nil {
-		l.file = file
-		if records, err = l.recoverRecords(); err != nil {
-			err = errors.Join(err, l.file.Close())
+		if err = l.setFile(file); err == nil {
+			records, err = l.recoverRecords()
 		}
 	} else {
 		err = classifyReadError(path, err)
 	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("open record log: %w", err)
+		return nil, nil, fmt.Errorf("open record log: %w", errors.Join(err, l.closeFiles()))
 	}
 	return l, records, nil
+}
+
+// setFile replaces all descriptors. file must be the one at the log's path.
+func (l *RecordLog) setFile(file *os.File) error {
+	closeErr := l.closeFiles()
+	l.file = file
+	for range MaxConcurrentSyncs {
+		syncFile, err := os.OpenFile(l.path, os.O_RDWR, 0)
+		if err != nil {
+			return err
+		}
+		l.syncFiles <- syncFile
+	}
+	return closeErr
+}
+
+func (l *RecordLog) closeFiles() (err error) {
+	for range len(l.syncFiles) {
+		err = errors.Join(err, (<-l.syncFiles).Close())
+	}
+	if l.file != nil {
+		err = errors.Join(err, l.file.Close())
+	}
+	return err
 }
 
 func (l *RecordLog) recoverRecords() ([][]byte, error) {
@@ -99,7 +128,7 @@ func (l *RecordLog) recoverRecords() ([][]byte, error) {
 	}
 	l.markerPrefix = bytes.Clone(data[HeaderSize:][:markerPrefixSize])
 	l.inspection.IsUncertain = !bytes.Equal(l.markerPrefix, bindMarkerPrefix(l.markerPrefix[:markerNonceEnd], identity))
-	l.length, l.isDirty = int64(validLength), true
+	l.length, l.recordsEnd = int64(validLength), int64(validLength)
 	if err := errors.Join(l.file.Truncate(l.length), SyncDirectory(filepath.Dir(l.path))); err != nil {
 		return nil, err
 	}
@@ -190,7 +219,7 @@ func (l *RecordLog) Append(records ...[]byte) error {
 	if l.buffer, err = appendRecords(l.buffer[:0], l.length, records); err != nil {
 		return err
 	}
-	l.isDirty = true
+	l.recordsEnd = l.length + int64(len(l.buffer))
 	return l.writeBuffer()
 }
 
@@ -208,31 +237,60 @@ func (l *RecordLog) recordFailure(err error) error {
 	return l.err
 }
 
-// Sync makes durable the records of every Append that returned before it. If the file
-// has been deleted or replaced meanwhile, it writes all records to its path again.
+// Sync makes durable the records of every Append that returned before it. It does not wait for
+// a running Sync, unless MaxConcurrentSyncs are running. If the file has been deleted or
+// replaced meanwhile, it writes all records to its path again.
 func (l *RecordLog) Sync() error {
+	isUnlinked, err := l.syncRecords()
+	if !isUnlinked {
+		return err
+	}
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
 	l.mutex.Lock()
-	length, isDirty, err := l.length, l.isDirty, l.err
-	l.isDirty = false
-	l.mutex.Unlock()
-	if err != nil || !isDirty {
-		return err
+	defer l.mutex.Unlock()
+	if l.err != nil {
+		return l.err
 	}
-	syncErr := SyncData(l.file)
+	return l.recordFailure(l.restoreFile())
+}
+
+func (l *RecordLog) syncRecords() (isUnlinked bool, err error) {
+	l.syncMutex.RLock()
+	defer l.syncMutex.RUnlock()
+	l.mutex.Lock()
+	length, isSynced, err := l.length, l.recordsEnd <= l.syncedLength, l.err
+	l.mutex.Unlock()
+	if err != nil || isSynced {
+		return false, err
+	}
+	if err := l.syncData(); err != nil {
+		return false, err
+	}
 	linkErr := CheckLinked(l.file)
+	if errors.Is(linkErr, ErrCorrupt) {
+		return true, nil
+	}
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if syncErr == nil && errors.Is(linkErr, ErrCorrupt) {
-		return l.recordFailure(l.restoreFile())
+	if err := l.recordFailure(linkErr); err != nil {
+		return false, err
 	}
-	if err := l.recordFailure(cmp.Or(syncErr, linkErr)); err != nil {
-		return err
-	}
+	l.syncedLength = max(l.syncedLength, length)
 	l.buffer = appendSyncMarker(l.buffer[:0], l.length, l.markerPrefix, length)
-	return l.writeBuffer()
+	return false, l.writeBuffer()
+}
+
+// syncData records a failure before another fsync can use the descriptor that has reported it.
+// The caller shares syncMutex, and has checked since then that the log has not failed.
+func (l *RecordLog) syncData() error {
+	file := <-l.syncFiles
+	defer func() { l.syncFiles <- file }()
+	err := SyncData(file)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.recordFailure(err)
 }
 
 // restoreFile gives the records of the open file a new one at its path. The caller holds both mutexes.
@@ -251,12 +309,15 @@ func (l *RecordLog) restoreFile() error {
 // SyncMarker makes the marker of the last Sync durable, which the next Sync would also do.
 // Until then a power loss can erase it, and with it the proof that the last records were synced.
 func (l *RecordLog) SyncMarker() error {
-	l.syncMutex.Lock()
-	defer l.syncMutex.Unlock()
-	err := SyncData(l.file)
+	l.syncMutex.RLock()
+	defer l.syncMutex.RUnlock()
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.recordFailure(err)
+	err := l.err
+	l.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return l.syncData()
 }
 
 // Replace atomically and durably makes records the whole content of the log.
@@ -299,11 +360,8 @@ func (l *RecordLog) replaceFile(records [][]byte, readIdentity func(*os.File) ([
 	if err != nil {
 		return err
 	}
-	if l.file != nil {
-		err = l.file.Close()
-	}
-	l.file, l.markerPrefix, l.length, l.isDirty = file, prefix, int64(len(data)), false
-	return err
+	l.markerPrefix, l.length, l.recordsEnd, l.syncedLength = prefix, int64(len(data)), 0, 0
+	return l.setFile(file)
 }
 
 func encodeRecordLog(markerPrefix []byte, records [][]byte) ([]byte, error) {
@@ -331,5 +389,5 @@ func (l *RecordLog) Close() error {
 	defer l.mutex.Unlock()
 	failure := l.err
 	_ = l.recordFailure(os.ErrClosed)
-	return errors.Join(failure, DropCache(l.file, 0), l.file.Close())
+	return errors.Join(failure, DropCache(l.file, 0), l.closeFiles())
 }

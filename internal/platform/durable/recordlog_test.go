@@ -103,11 +103,11 @@ func TestRecordLogStopsAfterFailedSync(t *testing.T) {
 	reader, writer, err := os.Pipe() // A pipe cannot be synced.
 	assert.RequireNoError(t, err)
 	defer reader.Close()
-	defer writer.Close()
-	file := log.file
-	log.file = writer
+	assert.RequireNoError(t, (<-log.syncFiles).Close())
+	working := <-log.syncFiles
+	log.syncFiles <- writer
+	log.syncFiles <- working
 	cause := log.Sync()
-	log.file = file
 	for i, err := range []error{cause, log.Sync(), log.Append(testRecords...), log.Replace(nil), log.SyncMarker(), log.Close()} {
 		if err == nil {
 			t.Errorf("call %d succeeded after a failed fsync", i)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -51,6 +52,18 @@ func newOutputObserver(t *testing.T, seed uint64) *outputObserver {
 		o.disks[id] = durabletest.NewDisk(t, seed*protocol.PartyCount+uint64(id))
 	}
 	return o
+}
+
+func (o *outputObserver) delayVoteLogSyncs(delay time.Duration) {
+	for _, id := range runningParties.ListMembers() {
+		directory := o.disks[id].Directory
+		durabletest.SetSyncHook(o.t, directory, func(file *os.File) error {
+			if file.Name() == GetVoteLogPath(directory) {
+				time.Sleep(delay)
+			}
+			return nil
+		})
+	}
 }
 
 func (o *outputObserver) observeFrame(sender protocol.PartyID, lane transport.Lane, frame []byte) {
@@ -237,11 +250,15 @@ func TestEachStartHasItsOwnChallenge(t *testing.T) {
 	}
 }
 
-// In each round one party loses power during a random sync, and all others follow.
+// In each round one party loses power during a random sync, and all others follow. With the
+// last seed, the fsyncs of the vote logs are slow enough to overlap.
 func TestPowerLossUnderLoadKeepsVotesEnvelopesAndCosignedEntries(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(2) {
+	for seed := range uint64(3) {
 		random, observer := rand.New(rand.NewPCG(seed, 3)), newOutputObserver(t, seed)
+		if seed == 2 {
+			observer.delayVoteLogSyncs(5 * minOverlapDelay)
+		}
 		c := startObservedCluster(t, observer)
 		for round := range 4 {
 			failingDisk := observer.disks[1+random.IntN(protocol.Quorum)]

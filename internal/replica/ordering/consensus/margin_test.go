@@ -84,8 +84,8 @@ func TestMarginDecaysAfterSlowDisks(t *testing.T) {
 	slowDisks(s.hosts, 0)
 	raised := getHighestMargin(s.hosts)
 	measureLatencies(t, s, marginHalfLife)
-	if margin := getHighestMargin(s.hosts); raised < time.Second || margin < raised/3 || margin > raised*2/3 {
-		t.Errorf("the margin fell from %s to %s in %s, expected about half of at least 1 s", raised, margin, marginHalfLife)
+	if margin := getHighestMargin(s.hosts); raised < 10*timeoutMargin || margin < raised/3 || margin > raised*2/3 {
+		t.Errorf("the margin fell from %s to %s in %s, expected about half of at least 500 ms", raised, margin, marginHalfLife)
 	}
 	s.runFor(5 * marginHalfLife)
 	if margin := getHighestMargin(s.hosts); margin != timeoutMargin {

@@ -33,8 +33,14 @@ type simOutput struct {
 	hasRejoined bool
 }
 
-// simHost runs a consensus core and a mempool core as a replica does. One fsync
-// of the vote log covers all the outputs that were waiting at its start.
+// simSync is an fsync of the vote log. Its outputs are released once it and all earlier ones have ended.
+type simSync struct {
+	outputs              []simOutput
+	canOverlap, hasEnded bool
+}
+
+// simHost runs a consensus core and a mempool core as a replica does. One fsync of the vote
+// log covers all the outputs that were waiting at its start, and may overlap a slow earlier one.
 type simHost struct {
 	sim   *simulation
 	index int
@@ -62,8 +68,10 @@ type simHost struct {
 	// completeHeight is the part of chain whose envelopes are all held.
 	completeHeight int
 
-	// writing has the outputs of the running fsync, and waiting the later ones.
-	writing, waiting                 []simOutput
+	// syncs are the running fsyncs of the vote log, oldest first, and waiting has the later outputs.
+	syncs                            []*simSync
+	waiting                          []simOutput
+	lastSyncDuration                 time.Duration
 	isStoring, isSyncing, isSpooling bool
 	wakeAt                           time.Duration
 	// backlog holds the events that arrive while isPaused. Each then takes backlogDelay.
@@ -186,14 +194,18 @@ func (h *simHost) simulateCrash() {
 	}
 	s := h.sim
 	s.logf("host %d (%s) crashes at position %s", h.index, h.id, FormatView(h.core.certifiedView))
-	if records, isReplacement := collectRecords(h.writing); !isReplacement {
+	var writing []simOutput
+	for _, running := range h.syncs {
+		writing = append(writing, running.outputs...)
+	}
+	if records, isReplacement := collectRecords(writing); !isReplacement {
 		h.writeRecords(records[:s.random.IntN(len(records)+1)], false)
 	} else if s.drawBool(0.5) {
 		h.writeRecords(records, true)
 	}
 	s.checker.observeVoteLog(h)
 	h.disk.blocks = h.chain[:len(h.disk.blocks)+s.random.IntN(h.getApplicableHeight()-len(h.disk.blocks)+1)]
-	h.core, h.writing, h.waiting, h.isStoring, h.isSyncing, h.isSpooling = nil, nil, nil, false, false, false
+	h.core, h.syncs, h.waiting, h.isStoring, h.isSyncing, h.isSpooling = nil, nil, nil, false, false, false
 	h.isPaused, h.backlog = false, nil
 	h.disconnectClient()
 	h.incarnation++
@@ -301,25 +313,30 @@ func collectRecords(outputs []simOutput) (records [][]byte, isReplacement bool) 
 	return records, isReplacement
 }
 
-// startWriting releases the outputs that need no fsync, and starts one for the others.
+// startWriting releases the outputs whose records are durable, and starts an fsync for the others if it may.
 func (h *simHost) startWriting() {
-	if h.writing != nil {
-		return
-	}
-	for ; len(h.waiting) > 0 && len(h.waiting[0].Records) == 0; h.waiting = h.waiting[1:] {
-		h.releaseOutput(h.waiting[0])
-	}
-	if len(h.waiting) == 0 {
-		return
-	}
-	h.writing, h.waiting = h.waiting, nil
-	h.scheduleAction(h.drawDiskDelay(), func() {
-		h.writeRecords(collectRecords(h.writing))
-		for _, output := range h.writing {
+	for ; len(h.syncs) > 0 && h.syncs[0].hasEnded; h.syncs = h.syncs[1:] {
+		h.writeRecords(collectRecords(h.syncs[0].outputs))
+		for _, output := range h.syncs[0].outputs {
 			h.releaseOutput(output)
 		}
-		h.writing = nil
-	})
+	}
+	for ; len(h.waiting) > 0 && len(h.waiting[0].Records) == 0; h.waiting = h.waiting[1:] {
+		if len(h.syncs) == 0 {
+			h.releaseOutput(h.waiting[0])
+		} else if last := h.syncs[len(h.syncs)-1]; len(h.waiting[0].Messages) > 0 {
+			last.outputs = append(last.outputs, h.waiting[0])
+		}
+	}
+	if len(h.waiting) == 0 || len(h.syncs) > 1 || len(h.syncs) == 1 && !h.syncs[0].canOverlap {
+		return
+	}
+	started, duration := &simSync{outputs: h.waiting}, h.drawDiskDelay()
+	h.syncs, h.waiting = append(h.syncs, started), nil
+	if overlapDelay := h.lastSyncDuration/2 + 5*time.Millisecond; overlapDelay < duration {
+		h.scheduleAction(overlapDelay, func() { started.canOverlap = true })
+	}
+	h.scheduleAction(duration, func() { started.hasEnded, h.lastSyncDuration = true, duration })
 }
 
 func (h *simHost) releaseOutput(output simOutput) {

@@ -87,7 +87,7 @@ func (s *switchSchedule) moveProcess(p *switchProcess, epoch int) {
 }
 
 func (s *switchSchedule) simulatePowerLoss(p *switchProcess) {
-	if p.epoch == 1 && p.writing != nil {
+	if p.epoch == 1 && len(p.syncs) > 0 {
 		if _, isEarlier := convertVoteLog(&p.sim.membership, p.id, p.disk.records); isEarlier {
 			s.eventCounts["power loss during the vote log's replacement"]++
 		}
@@ -118,7 +118,7 @@ func (s *switchSchedule) restoreDisk(p *switchProcess) {
 // the vote log. A power loss follows each step with the probability lossRate.
 func (s *switchSchedule) switchEpoch(p *switchProcess, lossRate float64) {
 	previous, applied := p.core, slices.Clip(p.chain[:p.getApplicableHeight()])
-	isDurablyStale := previous.recovery.stale && p.writing == nil
+	isDurablyStale := previous.recovery.stale && len(p.syncs) == 0
 	p.simulateCrash()
 	p.snapshots = append(p.snapshots, switchBackup{simDisk: p.disk.cloneDisk()})
 	if s.drawBool(lossRate) {
