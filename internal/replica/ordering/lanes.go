@@ -100,7 +100,7 @@ func decodeControl(control *wire.Control) (message mempool.Message, err error) {
 	}
 	for i, size := range acknowledged.GetSizes() {
 		digest := protocol.Digest(acknowledged.Digests[i*digestSize:])
-		message.Acknowledgements = append(message.Acknowledgements, mempool.Acknowledgement{Digest: digest, Size: size, NotAfterMS: acknowledged.NotAfterMs[i]})
+		message.Acknowledgements = append(message.Acknowledgements, mempool.Acknowledgement{Digest: digest, Size: size, NotAfterMS: acknowledged.NotAfterMs[i], IsLate: acknowledged.Late[i]})
 	}
 	for i, height := range queried.GetHeights() {
 		message.Queries = append(message.Queries, mempool.Query{Digest: protocol.Digest(queried.Digests[i*digestSize:]), Height: height})
@@ -125,7 +125,7 @@ func (h *Host) sendControl(message mempool.Message) {
 	for chunk := range slices.Chunk(message.Acknowledgements, maxDigestsPerMessage) {
 		list := new(wire.Acknowledgements)
 		for _, item := range chunk {
-			list.Digests, list.Sizes, list.Late = append(list.Digests, item.Digest[:]...), append(list.Sizes, item.Size), append(list.Late, false)
+			list.Digests, list.Sizes, list.Late = append(list.Digests, item.Digest[:]...), append(list.Sizes, item.Size), append(list.Late, item.IsLate)
 			list.NotAfterMs = append(list.NotAfterMs, item.NotAfterMS)
 		}
 		h.config.Control.Send(message.To, transport.Marshal(&wire.Control{Acknowledgements: list}))

@@ -10,8 +10,8 @@ import (
 func TestEachAcknowledgementHasOneLateFlag(t *testing.T) {
 	list := &wire.Acknowledgements{Digests: make([]byte, 2*digestSize), Sizes: make([]uint32, 2), Late: []bool{false, true}, NotAfterMs: make([]uint64, 2)}
 	message, err := decodeControl(&wire.Control{Acknowledgements: list})
-	if err != nil || len(message.Acknowledgements) != 2 {
-		t.Errorf("decodeControl returned %+v and %v, expected 2 acknowledgements", message, err)
+	if err != nil || message.Acknowledgements[0].IsLate || !message.Acknowledgements[1].IsLate {
+		t.Errorf("decodeControl returned %+v and %v, expected IsLate at index 1 only", message, err)
 	}
 	list.Late = make([]bool, 3)
 	if _, err := decodeControl(&wire.Control{Acknowledgements: list}); err == nil {

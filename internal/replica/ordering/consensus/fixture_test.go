@@ -37,7 +37,8 @@ type fixture struct {
 	// activatedVersion is the block version that every payload activates, or 0.
 	activatedVersion uint8
 	// waitingSince is when an envelope became ready, or zero. Any block with an envelope has it.
-	waitingSince time.Time
+	waitingSince     time.Time
+	isQuorumFetching bool
 	// targets holds the term that each peer asks for.
 	targets [protocol.PartyCount + 1]uint64
 
@@ -49,7 +50,9 @@ type fixture struct {
 	lastOutput Output
 }
 
+func (f *fixture) IsQuorumFetching(uint64, time.Time) bool                     { return f.isQuorumFetching }
 func (f *fixture) FindActivatedVersion([]protocol.EnvelopeRef) uint8           { return f.activatedVersion }
+func (*fixture) RecordSuspicion()                                              {}
 func (*fixture) HasWork([]*protocol.Block) bool                                { return true }
 func (*fixture) BuildPayload([]*protocol.Block, uint64) []protocol.EnvelopeRef { return nil }
 func (f *fixture) CheckPayload([]*protocol.Block, *protocol.Block, protocol.PartyID) protocol.Verdict {

@@ -34,6 +34,12 @@ type Payloads interface {
 	// finalized, expired nor in one of the excluded blocks had five acknowledgements, or
 	// false if there is none. It starts the leader timeout, and is called after most events.
 	GetWaitingSince(excluded []*protocol.Block) (time.Time, bool)
+	// IsQuorumFetching reports whether no five parties hold all the envelopes that are
+	// proposed from firstView on and have five acknowledgements each. A finalization that
+	// was due at dueAt then waits for fetches under any leader.
+	IsQuorumFetching(firstView uint64, dueAt time.Time) bool
+	// RecordSuspicion reports that three peers ask for a later term.
+	RecordSuspicion()
 }
 
 // Config identifies the party that a Core runs for.

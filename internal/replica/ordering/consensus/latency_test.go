@@ -314,7 +314,7 @@ func TestLateLeadersAtHighestMarginKeepPromisedLatency(t *testing.T) {
 	t.Parallel()
 	for _, roundTrip := range listRoundTrips() {
 		var maxToleratedDelay time.Duration
-		for delay := 3 * timeoutMargin; delay < 8*timeoutMargin; delay += 2 * timeoutMargin {
+		for delay := 3 * timeoutMargin; delay < maxExtension; delay += 2 * timeoutMargin {
 			s := startCluster(t, roundTrip)
 			raiseMargins(s)
 			hosts, term := getLeaders(s), s.checker.counts.terms

@@ -80,6 +80,9 @@ func (c *Core) updateTargetTerm() {
 	var target uint64
 	if c.mayVote() {
 		target = c.findSupportedTerm(protocol.WeakQuorum, 0)
+		if target != 0 {
+			c.payloads.RecordSuspicion()
+		}
 		if c.isLeaderSuspected() {
 			target = max(target, c.selectNextTerm())
 		}

@@ -67,6 +67,42 @@ func TestFinalizedBlocksDoNotRestartTimeoutOfWaitingEnvelope(t *testing.T) {
 	f.expectTarget(2)
 }
 
+// startExtension returns a party whose leader timeout has expired while voters fetch.
+func startExtension(t *testing.T) *fixture {
+	f := newFixture(t)
+	f.finalizeBlocks(f.makeChain(1, 1, nil)...)
+	f.waitingSince, f.isQuorumFetching = f.now, true
+	f.advanceClock(2 * timeoutMargin)
+	f.expectTarget(0)
+	return f
+}
+
+func TestExtensionEndsAtHighestMargin(t *testing.T) {
+	f := startExtension(t)
+	f.advanceClock(maxExtension - 3*timeoutMargin)
+	f.expectTarget(0)
+	f.advanceClock(timeoutMargin)
+	f.expectTarget(2)
+}
+
+func TestExtensionEndsOneTimeoutAfterFetches(t *testing.T) {
+	f := startExtension(t)
+	f.isQuorumFetching = false
+	f.advanceClock(timeoutMargin)
+	f.expectTarget(2)
+}
+
+func TestSilentLeaderGetsNoExtension(t *testing.T) {
+	f := startExtension(t)
+	for range 5 {
+		f.now = f.now.Add(timeoutMargin / 5)
+		for _, id := range f.core.others.Without(1).ListMembers() {
+			f.receiveProbe(id)
+		}
+	}
+	f.expectTarget(2)
+}
+
 func TestUnavailableSuccessorIsSkippedOnlyWhileUnavailable(t *testing.T) {
 	f := newFixture(t)
 	f.core.SetConnected(f.now, 1, false)

@@ -14,6 +14,9 @@ const (
 	// keepaliveInterval is the longest that a party sends nothing while a finalization is
 	// due. So its peers know whether it could succeed the leader when that times out.
 	keepaliveInterval = timeoutMargin / 3
+	// maxExtension, plus one delay, is the longest that fetches can postpone a timeout. Two
+	// faulty leaders in a row then cost under 2 s at a round trip of 80 ms.
+	maxExtension = 8 * timeoutMargin
 )
 
 // The steps from a ready envelope to its finalization, as numbers of one-way delays.
@@ -35,6 +38,8 @@ type timing struct {
 	hasStartedVoting bool
 	// pauseEndedAt is when the host last ran again after missing a deadline, or zero.
 	pauseEndedAt instant
+	// extendedUntil is one leader timeout after a late step was last seen to wait for fetches.
+	extendedUntil instant
 }
 
 func (t *timing) getDelay() time.Duration { return t.roundTrip / 2 }
@@ -90,6 +95,10 @@ func (c *Core) isLeaderSuspected() bool {
 	if !c.hasTimedOut() || c.getMeasuredMargin() > c.getMargin() {
 		return false
 	}
+	c.extendTimeout()
+	if c.isAvailable(leader) && c.isTimeoutExtended() {
+		return false
+	}
 	c.term.timedOutUntil = c.now + c.getStepTimeout(stepFinalization)
 	return true
 }
@@ -97,6 +106,19 @@ func (c *Core) isLeaderSuspected() bool {
 // getTimeoutStart returns the time from which the steps are timed.
 func (c *Core) getTimeoutStart() instant {
 	return max(c.timing.dueAt, c.term.enteredAt, c.estimator.underestimatedAt)
+}
+
+// extendTimeout restarts the timeout while voters fetch envelopes that the leader had to
+// propose. A submitter causes that by omitting other voters for each envelope.
+func (c *Core) extendTimeout() {
+	if c.payloads.IsQuorumFetching(MakeView(c.getTerm(), 1), c.start.Add(c.getTimeoutStart())) {
+		c.timing.extendedUntil = c.now + c.getStepTimeout(stepFinalization)
+	}
+}
+
+func (c *Core) isTimeoutExtended() bool {
+	limit := c.getTimeoutStart() + stepVote*c.timing.getDelay() + maxExtension
+	return !c.hasReached(min(c.timing.extendedUntil, limit))
 }
 
 // hasTimedOut reports whether a step is late. All steps have the same margin, so a leader

@@ -9,7 +9,14 @@ const (
 )
 
 func (e *entry) buildAcknowledgement() Acknowledgement {
-	return Acknowledgement{Digest: e.digest, Size: uint32(e.size), NotAfterMS: e.envelope.NotAfterMS}
+	return Acknowledgement{Digest: e.digest, Size: uint32(e.size), NotAfterMS: e.envelope.NotAfterMS, IsLate: e.isLate}
+}
+
+func (e *entry) addHolder(holder protocol.PartyID, now instant) {
+	e.acknowledged = e.acknowledged.With(holder)
+	if e.acknowledged.Count() >= protocol.Quorum {
+		e.quorumAt = min(e.quorumAt, now)
+	}
 }
 
 // ReceiveAcknowledgements handles acknowledgements from an authenticated peer.
@@ -24,10 +31,15 @@ func (c *Core) ReceiveAcknowledgements(from protocol.PartyID, acknowledgements [
 func (c *Core) addAcknowledgement(from protocol.PartyID, received Acknowledgement) *entry {
 	size := int(min(received.Size, protocol.MaxEnvelopeSize))
 	target := c.getEntry(received.Digest, size)
+	if received.IsLate && !target.hasLateCopy {
+		target.hasLateCopy = true
+		// The sender's proposal can have counted as the fifth acknowledgement already.
+		c.penalizeLateness(target)
+	}
 	if target.acknowledged.Contains(from) {
 		return target
 	}
-	target.acknowledged = target.acknowledged.With(from)
+	target.addHolder(from, c.now)
 	switch {
 	case target.isFinalized():
 	case target.envelope != nil:
@@ -72,6 +84,7 @@ func (c *Core) updateReadiness(target *entry) {
 	}
 	target.readyAt, c.hasPayloadChange = c.now, true
 	c.ready = append(c.ready, target)
+	c.penalizeLateness(target)
 }
 
 // flushAcknowledgements sends at most four messages in a grace period.

@@ -128,6 +128,8 @@ func (c *Core) holdEnvelope(target *entry, envelope *protocol.Envelope, source p
 	target.envelope, target.size, target.source, target.acceptedAt = envelope, len(envelope.Bytes), source, c.now
 	c.quotas.chargeEntry(target, effectKey)
 	c.activations.recordEnvelope(envelope)
+	target.isLate = source != Direct || c.now > target.createdAt+c.getGracePeriod()
+	target.hasLateCopy = target.hasLateCopy || target.isLate
 	if target.isPending() {
 		c.accepted, c.hasPayloadChange = append(c.accepted, target), true
 		c.updateReadiness(target)
@@ -151,7 +153,7 @@ func (c *Core) TakeUnspooled() []*protocol.Envelope {
 func (c *Core) MarkSpooled(envelopes []*protocol.Envelope) {
 	for _, envelope := range envelopes {
 		if target := c.entries[envelope.Digest]; target != nil && target.envelope != nil && target.isPending() {
-			target.acknowledged = target.acknowledged.With(c.self)
+			target.addHolder(c.self, c.now)
 			c.unsent = append(c.unsent, target.buildAcknowledgement())
 			c.hasPayloadChange = c.hasPayloadChange || target.isProposed
 			c.updateReadiness(target)

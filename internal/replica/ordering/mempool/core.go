@@ -43,6 +43,9 @@ type Acknowledgement struct {
 	Size   uint32
 	// NotAfterMS lets a leader propose the envelope before it holds it.
 	NotAfterMS uint64
+	// IsLate is true if the sender got the envelope from a peer, or more than a grace
+	// period after its digest.
+	IsLate bool
 }
 
 // Query asks for one envelope. Height is that of its finalized block, or 0.
@@ -105,10 +108,13 @@ type entry struct {
 	source     protocol.PartyID
 	effectKey  string
 	acceptedAt instant
-	// readyAt is the time from which the envelope is held and has five acknowledgements, or never.
-	readyAt instant
+	// quorumAt is the time of the fifth acknowledgement, and readyAt the time from which
+	// the envelope is held too. Each is never until then.
+	quorumAt, readyAt instant
 
 	isVerifying, isProposed, isProven, isMissingReady, isRemoved bool
+	// isLate is the IsLate of this party's acknowledgement, and hasLateCopy that of any.
+	isLate, hasLateCopy bool
 }
 
 func (e *entry) isFinalized() bool { return e.height != 0 }
@@ -154,14 +160,16 @@ type Core struct {
 	acknowledgedAt instant
 	// lateCopy is the last one, and finalizedCopy the last that a finalized block lacked.
 	lateCopy, finalizedCopy lateCopy
+	// suspectedAt is the time of the last RecordSuspicion.
+	suspectedAt instant
 	// checkedProposals are the latest blocks of CheckPayload.
 	checkedProposals []checkedProposal
 	// branches has the most recently used one last.
 	branches []*branch
 
-	// These pace HasWork, fetchFinalized, fetchProposed, fetchProven and prunePending.
-	workScan, finalizedScan, proposedScan, provenScan, pruningScan scanBudget
-	isWorkScanPostponed                                            bool
+	// These pace HasWork, IsQuorumFetching, fetchFinalized, fetchProposed, fetchProven and prunePending.
+	workScan, quorumScan, finalizedScan, proposedScan, provenScan, pruningScan scanBudget
+	isWorkScanPostponed, wasQuorumFetching                                     bool
 	// visitCount counts the entries that scans have visited, so that tests can bound the work.
 	visitCount int
 
@@ -174,9 +182,9 @@ type Core struct {
 func New(config Config, now time.Time) *Core {
 	c := &Core{
 		self: config.Self, wasApplied: config.WasApplied, start: now,
-		acknowledgedAt: -never,
-		lateCopy:       lateCopy{arrivedAt: -never}, finalizedCopy: lateCopy{arrivedAt: -never},
-		workScan: newScanBudget(), finalizedScan: newScanBudget(),
+		acknowledgedAt: -never, suspectedAt: -never,
+		lateCopy: lateCopy{arrivedAt: -never}, finalizedCopy: lateCopy{arrivedAt: -never},
+		workScan: newScanBudget(), quorumScan: newScanBudget(), finalizedScan: newScanBudget(),
 		proposedScan: newScanBudget(), provenScan: newScanBudget(), pruningScan: newScanBudget(),
 		entries:     make(map[protocol.Digest]*entry),
 		quotas:      quotas{accounts: make(map[accountKey]*account), effects: make(map[effect]bool)},
@@ -248,7 +256,7 @@ func (c *Core) hasReached(at instant) bool {
 func (c *Core) getEntry(digest protocol.Digest, size int) *entry {
 	target := c.entries[digest]
 	if target == nil {
-		target = &entry{digest: digest, createdAt: c.now, size: size, readyAt: never}
+		target = &entry{digest: digest, createdAt: c.now, size: size, quorumAt: never, readyAt: never}
 		c.entries[digest] = target
 	}
 	return target

@@ -11,6 +11,12 @@ import (
 const (
 	// maxBlockBytes bounds the envelopes of a new block, whose origin is its leader.
 	maxBlockBytes = protocol.MaxBlockBytesPerOrigin
+	// minUnacknowledgedBytes may be proposed without acknowledgements. If the
+	// envelopes reached only the leader, its uplink must serve them six times.
+	minUnacknowledgedBytes = 128 << 10
+	// overdueGracePeriods is the age from which an envelope without five
+	// acknowledgements makes all those of its submitter wait for theirs.
+	overdueGracePeriods = 4
 	// A backlog is split into backlogBlockCount blocks, which fit in the pipeline together,
 	// but into none below minBacklogBlockBytes. That size takes 42 ms at 100 Mbit/s even if
 	// it does not compress, so a party that must fetch the backlog applies it piece by piece.
@@ -66,19 +72,31 @@ func (c *Core) isValidOnAllClocks(envelope *protocol.Envelope) bool {
 	return envelope.IsValidAt(c.clockMS-skewMS) && envelope.IsValidAt(c.clockMS+skewMS)
 }
 
-// listProposable returns the envelopes with five acknowledgements that a child of ancestors
-// may have at timestampMS. byteLimit is the size for that block.
+// listProposable returns the envelopes that a child of ancestors may have at timestampMS:
+// first the ready ones, then the direct ones within their budget. byteLimit is the
+// size for that block.
 func (c *Core) listProposable(ancestors []*protocol.Block, timestampMS uint64) (proposable []candidate, byteLimit int) {
 	included := c.getBranch(ancestors).included
-	readyBytes, hasBacklog := 0, false
+	var direct []candidate
+	var overdue []*account
+	readyBytes, unacknowledgedBytes, hasBacklog := 0, 0, false
 	for _, target := range c.accepted {
-		if !target.isPending() || target.readyAt == never {
-			continue
-		}
-		readyBytes += target.size
-		if !included[target.digest] && target.envelope.IsValidAt(timestampMS) {
-			proposable = append(proposable, newCandidate(target))
-			hasBacklog = hasBacklog || c.now > target.acceptedAt+2*c.getGracePeriod()
+		switch {
+		case !target.isPending():
+		case target.readyAt != never:
+			readyBytes += target.size
+			if !included[target.digest] && target.envelope.IsValidAt(timestampMS) {
+				proposable = append(proposable, newCandidate(target))
+				hasBacklog = hasBacklog || c.now > target.acceptedAt+2*c.getGracePeriod()
+			}
+		case included[target.digest]:
+			unacknowledgedBytes += target.size
+		case slices.Contains(overdue, target.account):
+		case c.now > target.acceptedAt+overdueGracePeriods*c.getGracePeriod():
+			overdue = append(overdue, target.account)
+		case target.source == Direct && target.envelope.Kind.HasSubmitter() && c.now >= target.account.penalizedUntil &&
+			c.isValidOnAllClocks(target.envelope) && target.envelope.IsValidAt(timestampMS):
+			direct = append(direct, newCandidate(target))
 		}
 	}
 	for _, missing := range c.missingReady {
@@ -90,7 +108,10 @@ func (c *Core) listProposable(ancestors []*protocol.Block, timestampMS uint64) (
 	if hasBacklog {
 		byteLimit = min(max(readyBytes/backlogBlockCount, minBacklogBlockBytes, proposable[0].claim.size), maxBlockBytes)
 	}
-	return proposable, byteLimit
+	// An envelope is ready for about twice as long as it is unacknowledged, so
+	// this budget follows any rate that five parties have been shown to receive.
+	budget := minUnacknowledgedBytes + min(readyBytes, maxBlockBytes) - unacknowledgedBytes
+	return append(proposable, selectFairly(direct, budget)...), byteLimit
 }
 
 // selectFairly returns as many candidates as fit in byteLimit and in one block.
@@ -206,4 +227,29 @@ func (c *Core) GetWaitingSince(excluded []*protocol.Block) (time.Time, bool) {
 		return time.Time{}, false
 	}
 	return c.start.Add(waiting.readyAt), true
+}
+
+// IsQuorumFetching implements consensus.Payloads. It ignores the envelopes whose other
+// acknowledgements may be in transit, and those too recent to precede one that was ready at dueAt.
+// While its scan is not due, it repeats its last answer.
+func (c *Core) IsQuorumFetching(firstView uint64, dueAt time.Time) bool {
+	if c.now < c.quorumScan.resumeAt {
+		return c.wasQuorumFetching
+	}
+	grace := c.getGracePeriod()
+	maxQuorumAt := min(c.now-grace/2, dueAt.Sub(c.start)+grace)
+	holders := protocol.AllParties
+	for _, checked := range c.checkedProposals {
+		if !checked.isWellFormed || checked.block.View < firstView {
+			continue
+		}
+		c.chargeScan(&c.quorumScan, len(checked.block.Envelopes))
+		for _, ref := range checked.block.Envelopes {
+			if target := c.entries[ref.Digest]; target != nil && target.isPending() && target.quorumAt <= maxQuorumAt {
+				holders &= target.acknowledged
+			}
+		}
+	}
+	c.wasQuorumFetching = holders.Count() < protocol.Quorum
+	return c.wasQuorumFetching
 }

@@ -26,6 +26,7 @@ type accountKey struct {
 // account is created for an accepted envelope only, so governance bounds their number.
 type account struct {
 	usedBytes, envelopeCount int
+	penalty
 }
 
 func (a *account) getExcessBytes() int { return max(a.usedBytes-capacityBytes/2, 0) }
@@ -86,7 +87,7 @@ func (q *quotas) hasRoom(envelope *protocol.Envelope, target *entry) bool {
 func (q *quotas) chargeEntry(target *entry, effectKey string) {
 	key := getAccountKey(target.envelope)
 	if q.accounts[key] == nil {
-		q.accounts[key] = new(account)
+		q.accounts[key] = &account{penalty: newPenalty()}
 	}
 	target.account = q.accounts[key]
 	q.addUsage(target, 1)

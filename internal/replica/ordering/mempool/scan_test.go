@@ -89,6 +89,7 @@ func TestFullPipelineCausesBoundedWorkAtAVoter(t *testing.T) {
 			_, isWaiting := voter.GetWaitingSince(pipeline[:length])
 			requireEqual(t, "whether an envelope waits", isWaiting, length < len(pipeline))
 		}
+		requireEqual(t, "IsQuorumFetching", voter.IsQuorumFetching(0, c.now), false)
 	})
 	later := c.createEnvelope("a", 100)
 	c.holdReady(2, later)
@@ -102,8 +103,24 @@ func TestUnacknowledgedEnvelopesCauseBoundedWorkAtTheLeader(t *testing.T) {
 	for range maxAccountEnvelopes {
 		c.submitTo(c.createEnvelope("faulty", 100), 1)
 	}
-	c.now = c.now.Add(2 * 4 * grace)
+	c.now = c.now.Add(2 * overdueGracePeriods * grace)
 	c.requireBoundedVisits(leader, func() { requireEqual(t, "HasWork", leader.HasWork(nil), false) })
+
+	// An envelope without acknowledgements waits for the next scan, for which the host is woken.
+	c.submitTo(c.createEnvelope("honest", 100), 1)
+	for leader.TakePayloadChange() && !leader.HasWork(nil) {
+		deadline := leader.TakeOutput().Deadline
+		if delay := deadline.Sub(c.now); delay <= 0 || delay > grace/4 {
+			t.Fatalf("the next scan is in %s, expected at most %s", delay, grace/4)
+		}
+		leader.SetTime(deadline)
+		requireEqual(t, "payload change at the deadline", leader.hasPayloadChange, true)
+	}
+	requireEqual(t, "whether the scan is postponed", leader.isWorkScanPostponed, false)
+
+	// A ready envelope counts against the leader, and waits for no scan.
+	c.holdReady(1, c.createEnvelope("honest", 100))
+	requireEqual(t, "HasWork with a ready envelope", leader.HasWork(nil), true)
 }
 
 func TestMissingFinalizedEnvelopesCauseBoundedWork(t *testing.T) {
