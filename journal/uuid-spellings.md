@@ -35,6 +35,7 @@ A probe starts before its block is known, so it always searches for both forms. 
 For signing requests it halved the chain benchmark on two cores, from 481, 452 and 389 to 258, 264 and 192 thousand requests/s, for ever and for every user of UUIDs. That version allocates each spelling, so a tuned one would cost less.
 So only cancellations and lookups use it. They are rare, and a false cancellation is the one error that no ledger can catch, because the reissue has an unrelated ID.
 The parties can therefore still sign a second spelling of such an old entry, and the ledger then rejects it.
+An old cancellation is left out of that search, because it [stops no request in another spelling](bugs/uuid-earlier-cancellation.md).
 
 ## The ledger
 

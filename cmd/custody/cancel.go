@@ -91,7 +91,7 @@ func (c *cancelCommand) Run(ctx context.Context) error {
 	if problem := client.AsError(err); err != nil && problem.Code == client.CodeRequestIDConflict {
 		if problem.LoggedRequestID != "" {
 			return fmt.Errorf("request_id %q is a UUID that is logged in the spelling %q, so nothing is decided and the payout must not be issued again; "+
-				"repeat the command with that spelling, which returns its receipt or its cancellation", request.RequestID, problem.LoggedRequestID)
+				"repeat the command with that spelling and with --key instead of --expected, which returns its receipt or its cancellation", request.RequestID, problem.LoggedRequestID)
 		}
 		if len(problem.LoggedMessage) == 0 {
 			return reportUnreadConflict(request.Request, problem.LoggedKeyID)
@@ -125,7 +125,8 @@ func reportUnreadConflict(request client.Request, loggedKeyID string) error {
 	difference := fmt.Sprintf("key_id %.64q, expected %q", loggedKeyID, request.KeyID)
 	switch loggedKeyID {
 	case "":
-		difference = fmt.Sprintf("another key_id than %q", request.KeyID)
+		// A gateway of the fourth version does not name another spelling.
+		difference = fmt.Sprintf("another key_id than %q or another spelling of its UUID", request.KeyID)
 	case request.KeyID:
 		difference = "other bytes"
 	}

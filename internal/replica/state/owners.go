@@ -86,14 +86,18 @@ func findFirstPositions(ids [][]byte, appendKey func(dst, id []byte) []byte) []u
 
 // ownerTable holds the owner of each ID of an idLookup while its envelope is applied.
 type ownerTable struct {
-	owners         []loggedRequest // by position
-	firstPositions []uint16
+	// earlierOwners is indexed by position, and newOwners by the first position with the same ID.
+	earlierOwners, newOwners []loggedRequest
+	firstPositions           []uint16
 }
 
 // loadOwners reads the entries that earlier envelopes have logged under the IDs of lookup.
 func (t *ownerTable) loadOwners(log Log, blockVersion uint8, lookup *idLookup) error {
-	clear(t.owners) // That also releases the previous envelope.
-	t.owners, t.firstPositions = t.owners[:len(lookup.ids)], lookup.firstExactPositions
+	// Clearing also releases the previous envelope.
+	clear(t.earlierOwners)
+	clear(t.newOwners)
+	t.earlierOwners, t.newOwners = t.earlierOwners[:len(lookup.ids)], t.newOwners[:len(lookup.ids)]
+	t.firstPositions = lookup.firstExactPositions
 	if blockVersion >= protocol.BlockVersion5 {
 		t.firstPositions = lookup.firstCanonicalPositions
 	}
@@ -102,18 +106,18 @@ func (t *ownerTable) loadOwners(log Log, blockVersion uint8, lookup *idLookup) e
 		return fmt.Errorf("look up request IDs: %w", err)
 	}
 	for _, match := range matches {
-		if t.owners[match.Position], err = parseLoggedRequest(match); err != nil {
+		if t.earlierOwners[match.Position], err = parseLoggedRequest(match); err != nil {
 			return fmt.Errorf("request ID index points to entry %d: %w", match.Index, errors.Join(storage.ErrCorrupt, err))
 		}
 	}
 	return nil
 }
 
-// getOwner returns the owner of the ID at position, which the caller sets if it logs that ID. The
-// position's own match comes first, because a log of version 4 can hold several spellings of a UUID.
+// getOwner returns the owner of the ID at position, which the caller sets if it logs that ID. Positions
+// share only the entries of this envelope, because one from before block version 5 need not own every spelling.
 func (t *ownerTable) getOwner(position int) *loggedRequest {
-	if own := &t.owners[position]; own.index != 0 {
-		return own
+	if earlier := &t.earlierOwners[position]; earlier.index != 0 {
+		return earlier
 	}
-	return &t.owners[t.firstPositions[position]]
+	return &t.newOwners[t.firstPositions[position]]
 }

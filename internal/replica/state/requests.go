@@ -26,10 +26,10 @@ type requestSequencer struct {
 }
 
 func newRequestSequencer(machine *Machine) *requestSequencer {
-	const maxEntrySize = 512
+	const maxEntrySize, maxLookupSize = 512, 2 * protocol.MaxEnvelopeRequests
 	return &requestSequencer{
 		machine:    machine,
-		ownerTable: ownerTable{owners: make([]loggedRequest, 0, 2*protocol.MaxEnvelopeRequests)},
+		ownerTable: ownerTable{earlierOwners: make([]loggedRequest, 0, maxLookupSize), newOwners: make([]loggedRequest, 0, maxLookupSize)},
 		entries:    make([]storage.Entry, 0, protocol.MaxEnvelopeRequests),
 		entryKeys:  make([]*activeKey, 0, protocol.MaxEnvelopeRequests),
 		buffer:     make([]byte, 0, protocol.MaxEnvelopeRequests*maxEntrySize),

@@ -123,3 +123,31 @@ func TestOtherSpellingNeedsTheGrant(t *testing.T) {
 	n.applyOperations(governance.FreezeKeys([]string{"a"}))
 	checkOtherSpelling(t, n.submitRequests(request{formatUpperUUID(1), "a", "m"}), formatUUID(1))
 }
+
+// A signing request does not find such a cancellation in another spelling, so no answer may name it as the UUID's owner.
+func TestCancellationFromVersion4CoversOnlyItsSpelling(t *testing.T) {
+	n := newReadyNodeOfVersion(t, protocol.BlockVersion4)
+	base := n.store.GetSize()
+	n.cancelRequest("backend", formatUpperUUID(1), "a")
+	n.cancelRequest("backend", formatUpperUUID(2), "a")
+	n.cancelRequest("backend", formatUUID(3), "a")
+	n.startVersion5()
+	newBase := n.store.GetSize()
+
+	checkOutcome(t, n.lookUpRequest("backend", formatUUID(1)), base, "not_found")
+	checkOutcome(t, n.cancelRequest("backend", formatUUID(1), "a"), newBase, "0")
+	checkOutcome(t, n.submitRequests(request{formatUUID(1), "a", "m"}, request{formatUpperUUID(1), "a", "m"}), base, "cancelled cancelled")
+	checkOutcome(t, n.cancelRequest("backend", formatUpperUUID(1), "a"), base, "0")
+	checkOtherSpelling(t, n.cancelRequest("backend", "{"+formatUUID(1)+"}", "a"), formatUUID(1))
+	// Every spelling finds one in the canonical form.
+	checkOtherSpelling(t, n.cancelRequest("backend", formatUpperUUID(3), "a"), formatUUID(3))
+
+	// The calls of several callers share an envelope.
+	builder := protocol.NewEnvelopeBuilderOfKind(protocol.KindCancellations, "backend")
+	for _, id := range []string{formatUpperUUID(2), formatUUID(2), "{" + formatUUID(2) + "}"} {
+		builder.AddRequest(id, "a", nil)
+	}
+	outcome := n.applyEnvelopes(builder.Sign(identities.Genesis.ClusterID(), n.getTime().Add(protocol.DefaultEnvelopeLifetime), backendKey))[0]
+	checkOutcome(t, outcome, base, fmt.Sprintf("1 %d request_id_conflict", newBase+1-base))
+	checkOtherSpelling(t, outcome, formatUUID(2))
+}

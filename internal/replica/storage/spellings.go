@@ -71,16 +71,23 @@ func (x *requestIndex) listOpenFingerprints(probe *Probe) []uint64 {
 //
 // A log of version 4 can hold several spellings of a UUID. A request then precedes a cancellation,
 // which would permit a reissue. Among those of one type the ID's own spelling comes first, so that
-// it answers a retry.
+// it answers a retry. A cancellation that is not indexed under the canonical form matches only its
+// own spelling, because a signing request in another one does not find it.
 func (x *requestIndex) selectMatches(probe *Probe, matches []Match) []Match {
-	for i := range matches {
-		if earlier := matches[i].Position - len(probe.ids); earlier >= 0 {
-			matches[i].Position = probe.earlierKeyPositions[earlier]
-		}
-	}
 	isOtherSpelling := func(match Match) bool {
 		return !bytes.Equal(receipt.ParseRequestID(match.Entry), probe.ids[match.Position])
 	}
+	kept := matches[:0]
+	for _, match := range matches {
+		if earlier := match.Position - len(probe.ids); earlier >= 0 {
+			match.Position = probe.earlierKeyPositions[earlier]
+			if match.Entry[0] == receipt.TypeCancellation && isOtherSpelling(match) {
+				continue
+			}
+		}
+		kept = append(kept, match)
+	}
+	matches = kept
 	if x.canonicalKeysBegin.Load() == 0 {
 		matches = slices.DeleteFunc(matches, isOtherSpelling)
 	}
