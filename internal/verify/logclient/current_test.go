@@ -58,6 +58,8 @@ func TestNothingHidesVoid(t *testing.T) {
 		summary.Voids = append(summary.Voids, governance.Void{SubmitterID: "other"})
 	}
 	newer.EditSummary = func(summary *governance.Summary) { summary.RulesVersion = protocol.MaxBlockVersion + 1 }
+	laterEpoch := log.Publish()
+	laterEpoch.EditSummary = func(summary *governance.Summary) { summary.Epoch++ }
 	removeVoids := func(body []byte) []byte {
 		var summary governance.Summary
 		assert.RequireNoError(t, json.Unmarshal(body, &summary))
@@ -84,17 +86,19 @@ func TestNothingHidesVoid(t *testing.T) {
 		handler       http.Handler
 		expectedError string
 	}{
-		"two lying parties":              {protocol.NewPartySet(1, 2), lying, ""},
-		"a cache before four":            {protocol.NewPartySet(1, 2, 3, 4), logtest.RoutePrefix("/checkpoint", cached, honest), ""},
-		"a cache before all":             {protocol.AllParties, cached, "no party has a checkpoint"},
-		"two recent cosignatures":        {protocol.AllParties, logtest.RewriteBodies(cached, "/checkpoint", func([]byte) []byte { return redatedNote }), "recent cosignatures only"},
-		"a proxy that edits lists":       {protocol.AllParties, ignoreQuery(logtest.RewriteBodies(honest, "/proposals/", removeLastIndex)), "lacks the party's signature"},
-		"a proxy that edits summaries":   {protocol.AllParties, logtest.RewriteBodies(honest, "/proposals/", removeVoids), "lacks the party's signature"},
-		"a proxy that replays summaries": {protocol.AllParties, logtest.RoutePrefix("/proposals/", replayLists, honest), "lacks the party's signature"},
-		"two parties that forge a void":  {protocol.NewPartySet(1, 2), forging, ""},
-		"five parties without summaries": {protocol.NewPartySet(1, 2, 3, 4, 5), ignoreQuery(honest), ""},
-		"newer rules":                    {protocol.AllParties, newer, "upgrade"},
-		"a proxy that replays lists":     {protocol.AllParties, ignoreQuery(logtest.RoutePrefix("/proposals/", replayLists, honest)), "lacks the party's signature"},
+		"two lying parties":               {protocol.NewPartySet(1, 2), lying, ""},
+		"a cache before four":             {protocol.NewPartySet(1, 2, 3, 4), logtest.RoutePrefix("/checkpoint", cached, honest), ""},
+		"a cache before all":              {protocol.AllParties, cached, "no party has a checkpoint"},
+		"two recent cosignatures":         {protocol.AllParties, logtest.RewriteBodies(cached, "/checkpoint", func([]byte) []byte { return redatedNote }), "recent cosignatures only"},
+		"a proxy that edits lists":        {protocol.AllParties, ignoreQuery(logtest.RewriteBodies(honest, "/proposals/", removeLastIndex)), "lacks the party's signature"},
+		"a proxy that edits summaries":    {protocol.AllParties, logtest.RewriteBodies(honest, "/proposals/", removeVoids), "lacks the party's signature"},
+		"a proxy that replays summaries":  {protocol.AllParties, logtest.RoutePrefix("/proposals/", replayLists, honest), "lacks the party's signature"},
+		"two parties that forge a void":   {protocol.NewPartySet(1, 2), forging, ""},
+		"five parties without summaries":  {protocol.NewPartySet(1, 2, 3, 4, 5), ignoreQuery(honest), ""},
+		"an epoch without a proof":        {protocol.AllParties, laterEpoch, "proven only epoch 0"},
+		"two parties that forge an epoch": {protocol.NewPartySet(1, 2), laterEpoch, ""},
+		"newer rules":                     {protocol.AllParties, newer, "upgrade"},
+		"a proxy that replays lists":      {protocol.AllParties, ignoreQuery(logtest.RoutePrefix("/proposals/", replayLists, honest)), "lacks the party's signature"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster.Serve(protocol.AllParties, honest)
@@ -160,4 +164,19 @@ func TestSlowClockAndCacheCannotHideVoid(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Two lying parties need a third summary without the void, which a party that lags must not sign.
+func TestLaggingPartyDoesNotConfirmTwoLyingOnes(t *testing.T) {
+	cluster := logtest.NewCluster(t)
+	log := cluster.NewLog()
+	lagging := log.Publish()
+	log.AddEntries(cluster.ApproveProposal(governance.VoidPayouts(logtest.SubmitterID, time.UnixMilli(0)))...)
+	honest, lying := log.Publish(), log.Publish()
+	lying.HidesProposals = true
+	cluster.Serve(protocol.AllParties, logtest.RoutePrefix("/proposals/", logtest.NewStatusHandler(http.StatusServiceUnavailable), honest))
+	cluster.Serve(protocol.NewPartySet(1, 2), lying)
+	cluster.Serve(protocol.NewPartySet(3), lagging)
+	_, err := logclient.FetchCurrentState(t.Context(), cluster.Policy, time.Time{}, logclient.Options{Timeout: 300 * time.Millisecond})
+	assert.CheckErrorText(t, err, "2 parties gave the same void list")
 }
