@@ -29,6 +29,9 @@ type AcceptOptions struct {
 	// Keys is optional, and is the bank's current key list. The run fails if the ledger has
 	// another one, as a backup from before SetKeys does.
 	Keys *KeyList
+	// CorrectAccounts holds accounts that the bank can pay although they look damaged. Each is
+	// compared byte for byte, and the statement applies only to this call.
+	CorrectAccounts []string
 	// ReportDecision is optional, and gets the decision on each line in input order.
 	// The decisions hold only if Accept then returns no error.
 	ReportDecision func(Decision)
@@ -102,7 +105,7 @@ func (l *Ledger) Accept(ctx context.Context, receipts io.Reader, options AcceptO
 		return nil, err
 	}
 	defer a.closeLog()
-	a.rules = rules{bankName: l.bankName, keys: keys, voids: l.voids}
+	a.rules = rules{bankName: l.bankName, keys: keys, voids: l.voids, correctAccounts: options.CorrectAccounts}
 	a.search = newReplacementSearch(a.logView)
 	if a.batch, err = newBatchWriter(l.getPendingPath(), l.getLastBatch()+1); err != nil {
 		return nil, err

@@ -107,7 +107,7 @@ func (v *logView) findPaidMembers(payout *loggedPayout) ([]*payment, error) {
 	} else if first != nil {
 		members = append(members, first)
 	}
-	firstSpellings, _, err := v.findOtherSpellings(payout.Replaces)
+	firstSpellings, err := v.findPaidSpellings(payout.Replaces)
 	return slices.Concat(members, spellings, firstSpellings), err
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -58,9 +59,10 @@ func (p *loggedPayout) getLogTime() time.Time { return getEntryTime(&p.entry) }
 
 // rules decides everything about a payout that does not depend on earlier payments.
 type rules struct {
-	bankName string
-	keys     *KeyList
-	voids    governance.Voids
+	bankName        string
+	keys            *KeyList
+	voids           governance.Voids
+	correctAccounts []string
 }
 
 // checkOwnership holds at no more than one bank, as long as no two banks' sole periods
@@ -82,8 +84,8 @@ func isBidiControl(character rune) bool {
 	return character > unicode.MaxASCII && unicode.Is(unicode.Bidi_Control, character)
 }
 
-// checkExecutable returns the reason why no bank can pay payout, whose message is given.
-func checkExecutable(payout *receipt.Payout, message []byte) error {
+// checkExecutable returns the reason why the bank cannot pay payout, whose message is given.
+func (r *rules) checkExecutable(payout *receipt.Payout, message []byte) error {
 	switch {
 	case payout.Account == "":
 		return errors.New("payout has no account")
@@ -92,8 +94,8 @@ func checkExecutable(payout *receipt.Payout, message []byte) error {
 	case strings.ContainsFunc(string(message), isBidiControl):
 		return errors.New("payout has a bidirectional control character, which can display its text in another order")
 	}
-	if err := account.Check(payout.Account, payout.Amount.Currency); err != nil {
-		return fmt.Errorf("account %w", err)
+	if err := account.Check(payout.Account, payout.Amount.Currency); err != nil && !slices.Contains(r.correctAccounts, payout.Account) {
+		return fmt.Errorf("account %w; if it is correct as it is, the bank can pass it to --accept-account", err)
 	}
 	return nil
 }
@@ -109,7 +111,7 @@ func (r *rules) checkPayout(payout *loggedPayout, signed *receipt.Receipt, now t
 	if err := payout.CheckDate(now); err != nil {
 		return err
 	}
-	if err := checkExecutable(&payout.Payout, signed.Message); err != nil {
+	if err := r.checkExecutable(&payout.Payout, signed.Message); err != nil {
 		return err
 	}
 	switch {

@@ -1,6 +1,7 @@
 package bank
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"strings"
@@ -93,6 +94,20 @@ func testPayoutMustBeExecutable(t *testing.T, b *testBank) {
 	if err != nil || result.RejectedCount != 2 || len(result.Batches) != 0 {
 		t.Fatalf("result is %+v and the error is %v, expected 2 rejections and no batch", result, err)
 	}
+}
+
+func TestCorrectAccountThatLooksDamagedCanBePaid(t *testing.T) {
+	b := newService(t).createBank(t, ownBank, ownKeys)
+	signTo := func(requestID, account string) *receipt.Receipt {
+		return b.signPayout(requestID, func(p *receipt.Payout) { p.Account = account })
+	}
+	lines := []*receipt.Receipt{signTo("a", "SE1234567"), signTo("b", "SE7654321"), b.signPayout("c", removeAccount)}
+	b.checkOutcomes(lines, "--accept-account", "--accept-account", "no account")
+	assert.RequireNoError(t, b.useLedger(func(ledger *Ledger) error {
+		_, err := ledger.Accept(t.Context(), bytes.NewReader(formatReceipts(lines...)), AcceptOptions{CorrectAccounts: []string{"SE1234567", ""}})
+		return err
+	}))
+	b.checkPaidIDs("a")
 }
 
 func testVoidStartsAtItsTime(_ *testing.T, b *testBank) {

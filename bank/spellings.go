@@ -91,3 +91,30 @@ func (v *logView) findOtherSpellings(requestID string) (payments []*payment, unl
 	}
 	return payments, unloggedLine, nil
 }
+
+// findPaidSpellings returns the other spellings of firstID that may be paid. An imported ID that is not
+// in the log may stand for each logged spelling, so the return of one says nothing about the others.
+func (v *logView) findPaidSpellings(firstID string) ([]*payment, error) {
+	payments, unloggedLine, err := v.findOtherSpellings(firstID)
+	if err != nil || unloggedLine == "" {
+		return payments, err
+	}
+	for _, spelling := range receipt.ListUUIDSpellings(firstID) {
+		if spelling == firstID {
+			continue
+		}
+		logged, err := v.log.FindRequest(v.ctx, spelling)
+		if err != nil {
+			return nil, v.abortRequests(err)
+		} else if logged == nil {
+			continue
+		}
+		paid, err := v.findPayment(spelling, parseLogTime(&receipt.Receipt{Entry: logged.Data}))
+		if err != nil {
+			return nil, err
+		} else if paid != nil {
+			payments = append(payments, paid)
+		}
+	}
+	return payments, nil
+}

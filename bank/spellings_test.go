@@ -1,6 +1,7 @@
 package bank
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -95,6 +96,24 @@ func TestImportedIDCoversEachSpelling(t *testing.T) {
 			b.checkPaidIDs("new")
 		}
 	})
+}
+
+// The import does not show which of two logged spellings the bank has paid.
+func TestUnloggedImportedIDNeedsAReturnOfEachLoggedSpelling(t *testing.T) {
+	shared, spellings := newService(t), listSpellings(0)
+	for _, order := range [][3]int{{0, 1, 2}, {1, 0, 2}, {1, 2, 0}, {2, 0, 3}} {
+		s, returnedID, otherID, importedID := shared.forkLog(), spellings[order[0]], spellings[order[1]], spellings[order[2]]
+		returned, other := s.signPayout(returnedID), s.signPayout(otherID)
+		b := s.createBank(t, ownBank, ownKeys, importedID)
+		assert.RequireNoError(t, b.useLedger(func(ledger *Ledger) error {
+			_, err := ledger.Accept(t.Context(), bytes.NewReader(formatReceipts(returned, other)), AcceptOptions{HasNoUnknownReplacements: true})
+			return err
+		}))
+		assert.RequireValue(b.recordReturn(returnedID))
+		b.checkOutcome(s.signReplacement("second", returned), nameMember(otherID))
+		assert.RequireValue(b.recordReturn(otherID))
+		b.checkOutcome(s.signReplacement("third", returned), accepted)
+	}
 }
 
 // An earlier version of the ledger has paid each spelling.

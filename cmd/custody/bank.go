@@ -183,8 +183,9 @@ func printBatches(ledger *bank.Ledger, batches []bank.Batch) error {
 
 type bankAcceptCommand struct {
 	bankRunFlags
-	Keys               *string `placeholder:"FILE" help:"The bank's current key list. The run fails if the ledger has another one, as a backup from before set-keys does."`
-	AllowWithoutQuorum bool    `help:"If the parties do not prove the current log, decide with the voids of earlier runs. This risks paying a thief or a receipt of a fork, and the journal records it."`
+	Keys               *string  `placeholder:"FILE" help:"The bank's current key list. The run fails if the ledger has another one, as a backup from before set-keys does."`
+	AcceptAccount      []string `sep:"none" placeholder:"ACCOUNT" help:"State that the bank can pay this account, although it looks like a placeholder or a damaged number. Repeatable."`
+	AllowWithoutQuorum bool     `help:"If the parties do not prove the current log, decide with the voids of earlier runs. This risks paying a thief or a receipt of a fork, and the journal records it."`
 }
 
 func (*bankAcceptCommand) Help() string {
@@ -195,7 +196,7 @@ func (*bankAcceptCommand) Help() string {
 func (c *bankAcceptCommand) Run(ctx context.Context) error {
 	defer runtime.KeepAlive(allocateBallast())
 	return c.useLedger(ctx, func(ledger *bank.Ledger, receipts io.Reader, options bank.AcceptOptions) (err error) {
-		options.AllowWithoutQuorum = c.AllowWithoutQuorum
+		options.AllowWithoutQuorum, options.CorrectAccounts = c.AllowWithoutQuorum, c.AcceptAccount
 		if c.Keys != nil {
 			if options.Keys, err = readKeyList(ctx, *c.Keys); err != nil {
 				return err

@@ -1,6 +1,6 @@
 // Package account decides whether a text can be a whole account or bank code. The reader
-// of payout files and the bank's ledger share it, so a file yields no account that the
-// ledger rejects.
+// of payout files and the bank's ledger share it, so the ledger rejects only an account for
+// which a file needs an override. Each of them has its own, since a correct account can look damaged.
 //
 // An account is an IBAN, a UUID, an address with "@", or a sequence of parts, such as a bank
 // code and a number. Only an IBAN has check digits. The other forms are refused only for

@@ -53,6 +53,9 @@ func (v *validator) checkAccount(r *checkedRow) {
 		return
 	}
 	err := account.Check(r.payout.Account, r.payout.Amount.Currency)
+	if err != nil {
+		err = fmt.Errorf("%w; a bank rejects it too, unless the bank passes it to --accept-account", err)
+	}
 	for _, c := range r.cells {
 		if c.value == "" || !c.column.hasBankCodes {
 			continue
