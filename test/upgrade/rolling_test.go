@@ -104,6 +104,12 @@ func BenchmarkRollingUpgrade(b *testing.B) {
 	reports := stopLoads()
 	r.requireNoMiss(reports)
 	releaseReport, currentReport := reports[release], reports[current]
+	var worstSecondP99 loadgen.Latency
+	for _, second := range slices.Concat(releaseReport.Series, currentReport.Series) {
+		if time.Duration(second.Second)*time.Second >= r.profile.faultDuration {
+			worstSecondP99 = max(worstSecondP99, second.P99)
+		}
+	}
 	worstWindowP99 := max(releaseReport.WorstWindowP99, currentReport.WorstWindowP99)
 	if worstWindowP99 >= goalP99 {
 		b.Errorf("the worst-window p99 is %s, expected less than %s", worstWindowP99, goalP99)
@@ -121,11 +127,14 @@ func BenchmarkRollingUpgrade(b *testing.B) {
 		MissCount      int64           `json:"misses"`
 		P50            loadgen.Latency `json:"p50_ms"`
 		WorstWindowP99 loadgen.Latency `json:"worst_window_p99_ms"`
+		// WorstSecondP99 covers the seconds from the first step on, and so omits the start of the load.
+		WorstSecondP99 loadgen.Latency `json:"worst_second_p99_ms"`
 		LongestStall   loadgen.Latency `json:"longest_stall_ms"`
 		StealPercent   float64         `json:"steal_percent"`
 	}{
 		*seed, !b.Failed(), int(releaseReport.Seconds), releaseReport.RequestCount + currentReport.RequestCount, releaseReport.MissCount + currentReport.MissCount,
-		max(releaseReport.P50, currentReport.P50), worstWindowP99, max(releaseReport.LongestStall, currentReport.LongestStall), releaseReport.StealPercent,
+		max(releaseReport.P50, currentReport.P50), worstWindowP99, worstSecondP99,
+		max(releaseReport.LongestStall, currentReport.LongestStall), releaseReport.StealPercent,
 	}))
 	fmt.Printf("\n%s\n", row)
 }
