@@ -39,7 +39,8 @@ function renderFailure(error) {
     return renderUnchecked("This party's trust policy does not confirm it. Either the membership has changed and the policy is out of date, or signatures are missing. " +
       "Try another party's page. Until then, neither pay nor reissue the payout.");
   }
-  if (error instanceof SyntaxError) return renderUnchecked("The text is not a complete receipt. Copy all of it, from the first { to the last }.");
+  if (error instanceof SyntaxError) return renderUnchecked("The text is not a complete receipt, or has more than that. Copy all of it, from the first { to the last }. " +
+    "Start each receipt on a new line, with nothing before or after it.");
   return [
     createVerdict("error", "The receipt is not valid", "It was altered, is incomplete or belongs to another log. Do not pay it. That says nothing about the original payout, so do not reissue it."),
     createElement("details", "", createElement("summary", "", "Technical detail"), createElement("pre", "", error.message)),
