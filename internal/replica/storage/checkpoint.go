@@ -11,8 +11,10 @@ var checkpointFormat = durable.Format{Magic: "CSTDCKPT", Version: 1}
 func (s *Store) getCheckpointPath() string { return filepath.Join(s.directory, "checkpoint") }
 
 // SaveCheckpoint replaces the saved checkpoint, whose encoding the store does not
-// interpret. Failures are reported through GetFailed.
+// interpret. It is safe for concurrent use. Failures are reported through GetFailed.
 func (s *Store) SaveCheckpoint(encoded []byte) {
+	s.checkpointMutex.Lock()
+	defer s.checkpointMutex.Unlock()
 	_ = s.runWrite(func() error {
 		return durable.WriteDocument(s.getCheckpointPath(), checkpointFormat, encoded)
 	})

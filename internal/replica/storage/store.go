@@ -9,6 +9,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -51,6 +52,8 @@ type Store struct {
 	scrubber  *scrubber
 	inventory *inventory
 	lock      io.Closer
+	// checkpointMutex serializes SaveCheckpoint, whose calls share one temporary file.
+	checkpointMutex sync.Mutex
 
 	// The remaining fields belong to the writer. pairs is the scratch space of appendEntries.
 	pairs []idindex.Pair
