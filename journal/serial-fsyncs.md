@@ -56,6 +56,9 @@ The figures are the median and the worst-window p99 in ms, from alternating runs
 
 It gains 14% of the p99 where fsyncs are independent and up to 9% on ext4, and is within 5% on XFS. So the gain on a real disk is smaller than the fault tests suggest. The spool and the store stay at one fsync.
 
+One second in sixteen still had a p99 of 1,618 ms instead of 1,465 ms. That was the snapshot, which syncs the block store too. The chain waited for that fsync, which had covered its blocks, and then for
+another, of later blocks. A sync now returns if an earlier one has covered its caller's records.
+
 ## The four that remain
 
 | Idea | Why not |

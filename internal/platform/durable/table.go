@@ -218,10 +218,18 @@ func (t *Table) copyUnlinkedRecords(segment uint64) error {
 // Sync makes durable every Put that returned before it, with one fdatasync for
 // each written segment. It does not delay Put.
 func (t *Table) Sync() error {
+	t.mutex.Lock()
+	wasDirty := t.isDirty()
+	t.mutex.Unlock()
 	t.syncMutex.Lock()
 	defer t.syncMutex.Unlock()
 	var dirtyFiles []*os.File
 	t.mutex.Lock()
+	if !wasDirty && t.isDirty() {
+		// An earlier Sync has covered the caller's records, so it need not wait for later ones.
+		defer t.mutex.Unlock()
+		return t.err
+	}
 	// An idle segment is not relinked, because archiving may have removed it.
 	for _, segment := range slices.Collect(maps.Keys(t.writers)) {
 		if t.writers[segment].isDirty {
@@ -251,6 +259,16 @@ func (t *Table) Sync() error {
 		t.mutex.Unlock()
 	}
 	return err
+}
+
+// isDirty reports whether no Sync has started since the last write. The caller holds mutex.
+func (t *Table) isDirty() bool {
+	for _, writer := range t.writers {
+		if writer.isDirty {
+			return true
+		}
+	}
+	return t.hasNewSegment
 }
 
 // SyncExisting makes the records from first onwards, which an earlier process

@@ -7,8 +7,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/test/assert"
@@ -145,4 +149,41 @@ func TestTableKeepsSyncedRecords(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The second Sync starts during the fsync that covers record 1, and record 2 follows both.
+func TestTableSyncWaitsForARunningSyncButNotForLaterRecords(t *testing.T) {
+	disk := NewDisk(t, 0)
+	table := durable.NewTable(filepath.Join(disk.Directory, "table"), durable.Format{Magic: "TESTTEST", Version: 1}, 16)
+	defer table.Close()
+	assert.RequireNoError(t, errors.Join(table.Put(0, []byte("zero")), table.Sync(), table.Put(1, []byte("one"))))
+	var syncCount atomic.Int64
+	secondResult := make(chan error, 1)
+	SetSyncHook(t, disk.Directory, func(*os.File) error {
+		if syncCount.Add(1) > 1 {
+			return nil
+		}
+		go func() { secondResult <- table.Sync() }()
+		waitUntilSyncIsBlocked(t, secondResult)
+		return table.Put(2, []byte("two"))
+	})
+	assert.RequireNoError(t, errors.Join(table.Sync(), <-secondResult))
+	if count := syncCount.Load(); count != 1 {
+		t.Errorf("two calls of Sync made %d fsyncs, expected 1", count)
+	}
+	assert.RequireNoError(t, table.Sync())
+	if !bytes.Contains(disk.ReadSynced(table.GetSegmentPath(0)), []byte("two")) {
+		t.Error("record 2 is not durable after the next Sync")
+	}
+}
+
+// waitUntilSyncIsBlocked returns once a goroutine waits for a mutex in Table.Sync.
+func waitUntilSyncIsBlocked(t *testing.T, result chan error) {
+	blocked, stacks := regexp.MustCompile(`\[sync\.Mutex\.Lock\]:\n(.+\n)*.*\(\*Table\)\.Sync\(`), make([]byte, 1<<20)
+	for ; !blocked.Match(stacks[:runtime.Stack(stacks, true)]); time.Sleep(time.Millisecond) {
+		if len(result) > 0 {
+			t.Error("Sync returned during the fsync of its records")
+			return
+		}
+	}
 }
