@@ -42,7 +42,22 @@ The order of the two selections matters. The quorum is taken first, at each mome
 | The same with a half-life of 2 s | Up to 3 changes under packet loss, 12 instead of 6 with the pair that sends only keepalives. |
 | The same, with the latest samples of the round trip instead of their median | No better. |
 
-Silence underestimates three slow disks that are out of phase, since the first of them completes the quorum. Three disks at 150 ms still cost 3 to 4 changes at the onset, and none later.
+Silence underestimates slow disks that are out of phase, since the first of them completes the quorum. [Overlapping fsyncs](serial-fsyncs.md) then halved it, and a real run at 100 ms had a term change at the onset,
+with a worst window of 1,044 ms. So the response time now includes the rise of the latest round trip above its median. The table has the term changes of ten seeds together, and the worst p99 of 3 s.
+
+| Disks that become slow | Silence alone | With the rise |
+|---|---|---|
+| seven at 50 ms | 4; 683 ms | 0; 447 ms |
+| seven at 100 ms | 9; 1,229 ms | 0; 858 ms |
+| three at 100 ms | 34; 1,265 ms | 9; 713 ms |
+
+At first that broke two tests with paused leaders. A party that is paused while idle misses no deadline, and took the probes in its backlog for slow ones. The rise is now limited to the time since a finalization is due.
+
+## A hole in the first version
+
+I had argued that honest peers send keepalives whenever a finalization is due. But it is due at each party separately. In an idle cluster, a faulty submitter can send 2 MiB to three honest parties, and two faulty ones can acknowledge it.
+The other two honest parties were silent while they fetched it, so each such envelope doubled the margin. I found that by rereading the argument, and a directed test confirmed it. A party now sends keepalives
+from the moment that it holds an envelope or has three acknowledgements of it.
 
 ## The onset
 

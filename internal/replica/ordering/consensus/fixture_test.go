@@ -52,6 +52,7 @@ type fixture struct {
 
 func (f *fixture) IsQuorumFetching(uint64, time.Time) bool                     { return f.isQuorumFetching }
 func (f *fixture) FindActivatedVersion([]protocol.EnvelopeRef) uint8           { return f.activatedVersion }
+func (*fixture) HasPendingEnvelope() bool                                      { return false }
 func (*fixture) RecordSuspicion()                                              {}
 func (*fixture) HasWork([]*protocol.Block) bool                                { return true }
 func (*fixture) BuildPayload([]*protocol.Block, uint64) []protocol.EnvelopeRef { return nil }

@@ -34,6 +34,9 @@ type Payloads interface {
 	// finalized, expired nor in one of the excluded blocks had five acknowledgements, or
 	// false if there is none. It starts the leader timeout, and is called after most events.
 	GetWaitingSince(excluded []*protocol.Block) (time.Time, bool)
+	// HasPendingEnvelope reports whether an envelope that is not applied is held or has three
+	// acknowledgements. It may then be ready at a peer, which expects this party's keepalives.
+	HasPendingEnvelope() bool
 	// IsQuorumFetching reports whether no five parties hold all the envelopes that are
 	// proposed from firstView on and have five acknowledgements each. A finalization that
 	// was due at dueAt then waits for fetches under any leader.

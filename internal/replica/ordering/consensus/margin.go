@@ -61,8 +61,12 @@ func (c *Core) updateMargin() {
 
 // getMeasuredMargin returns the margin that the current measurement would ask for if it ended now.
 func (c *Core) getMeasuredMargin() time.Duration {
-	responseTime := max(c.now-c.estimator.measuringSince, 0)
-	return min(c.timing.roundTrip+responseTimeFactor*(responseTime-expectedResponseTime), maxMargin)
+	t := &c.timing
+	// The median round trip follows a slower disk only after three samples. The rise counts only
+	// since the finalization is due, because an idle party does not detect its own pause.
+	rise := min(t.lastRoundTrip-t.roundTrip, c.now-t.dueAt-t.roundTrip)
+	responseTime := max(c.now-c.estimator.measuringSince, 0) + max(rise, 0)
+	return min(t.roundTrip+responseTimeFactor*(responseTime-expectedResponseTime), maxMargin)
 }
 
 // recordResponse is called for each message from a peer.

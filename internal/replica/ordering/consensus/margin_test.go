@@ -22,9 +22,11 @@ func crashTwoFollowers(s *simulation) {
 	}
 }
 
-func starveHosts(s *simulation) {
-	for _, h := range s.hosts {
-		descheduleRepeatedly(h, time.Second)
+func starveHosts(maxPause time.Duration) func(*simulation) {
+	return func(s *simulation) {
+		for _, h := range s.hosts {
+			descheduleRepeatedly(h, maxPause)
+		}
 	}
 }
 
@@ -56,7 +58,9 @@ func TestSlowQuorumKeepsItsLeader(t *testing.T) {
 			crashTwoFollowers(s)
 			slowDisks(getLeaders(s)[:1], 150*time.Millisecond)
 		}, 0, 1500 * time.Millisecond},
-		"each host stops for up to a second": {starveHosts, protocol.PartyCount, 4 * time.Second},
+		"every fsync takes 200 ms":           {func(s *simulation) { slowDisks(s.hosts, 200*time.Millisecond) }, 0, promisedLatency},
+		"each host stops for up to 500 ms":   {starveHosts(500 * time.Millisecond), maxTermStep, promisedLatency},
+		"each host stops for up to a second": {starveHosts(time.Second), protocol.PartyCount, 4 * time.Second},
 	} {
 		for seed := range suite.SelectCount(1, 8) {
 			t.Run(fmt.Sprint(name, "/", seed+1), func(t *testing.T) {
@@ -72,6 +76,22 @@ func TestSlowQuorumKeepsItsLeader(t *testing.T) {
 					t.Errorf("expected at most %s and %d", test.maxP99, test.maxTermStep)
 				}
 			})
+		}
+	}
+}
+
+// The disks become slow under load, and their fsyncs drift out of phase, so no silence lasts a whole fsync.
+func TestOnsetOfSlowDisksEndsNoTerm(t *testing.T) {
+	t.Parallel()
+	for seed := range suite.SelectCount(2, 10) {
+		s := startSeededCluster(t, 30*time.Millisecond, seed+1)
+		s.diskDelay, s.network.jitter = 4*time.Millisecond, 3*time.Millisecond
+		term := s.checker.counts.terms
+		for _, h := range s.hosts {
+			s.scheduleAction(500*time.Millisecond+s.drawDuration(5*time.Millisecond), func() { h.extraDiskDelay = 100 * time.Millisecond })
+		}
+		if p99 := getP99(measureLatencies(t, s, 2*time.Second)); p99 > time.Second || s.checker.counts.terms != term {
+			t.Errorf("seed %d has a p99 of %s in term %d, expected at most 1 s in term %d", seed+1, p99, s.checker.counts.terms, term)
 		}
 	}
 }
@@ -113,6 +133,25 @@ func TestTwoFaultyPartiesCannotRaiseMargin(t *testing.T) {
 				if margin := getHighestMargin(honest); margin != timeoutMargin {
 					t.Fatalf("the margin is %s with bursts every %s and envelopes every %s, expected %s", margin, period, interval, timeoutMargin)
 				}
+			}
+		}
+	}
+}
+
+// An envelope is ready at its three honest holders, by the faulty parties' acknowledgements, while
+// the other two fetch it. No finalization is due at those, and the faulty parties send nothing else.
+func TestFaultySubmitterCannotRaiseMarginInIdleCluster(t *testing.T) {
+	t.Parallel()
+	for _, roundTrip := range listRoundTrips() {
+		s := startCluster(t, roundTrip)
+		s.network.fetchTimePerByte = linkTimePerByte
+		faulty, omitted := selectParties(s, 3, 4), selectParties(s, 5, 6)
+		s.intercept = func(from, _ *simHost, _ []byte) bool { return !faulty.Contains(from.id) }
+		honest := slices.DeleteFunc(slices.Clone(s.hosts), func(h *simHost) bool { return faulty.Contains(h.id) })
+		submitFaultyEnvelope(s, protocol.MaxEnvelopeSize, omitted, 0)
+		for end := s.now + 2*time.Second; s.now < end; s.runFor(10 * time.Millisecond) {
+			if margin, limit := getHighestMargin(honest), getBaseMargin(roundTrip)*11/10; margin > limit {
+				t.Fatalf("the margin is %s at a round trip of %s, expected at most %s", margin, roundTrip, limit)
 			}
 		}
 	}

@@ -80,6 +80,8 @@ var rareMutations = map[string]mutation{
 	"TestTimeoutsBackOffUntilSlowBlocksFit":                   {"NoBackoffInStall", "margin.go", "c.raiseMargin(maxMargin)", ""},
 	"TestBrieflyPausedLeadersDoNotCountTowardsMargin":         {"StoppedLeadersCount", "margin.go", " && !c.isAvailable(GetLeader(c.certifiedView))", " && false"},
 	"TestBlocksWaitForAllRecordsUntilRejoinAndForReplacement": {"BlocksPrecedeRecoveryRecords", "votelog.go", "if !log.hasRecordedRejoin {", "if c.output.ReplaceRecords {"},
+	"TestFaultySubmitterCannotRaiseMarginInIdleCluster":       {"FetchingPartyIsSilent", "peer.go", "!c.payloads.HasPendingEnvelope()", "true"},
+	"TestOnsetOfSlowDisksEndsNoTerm":                          {"RisingRoundTripIsIgnored", "margin.go", "max(rise, 0)", "0*rise"},
 	"TestVoterLimitsBlockRate":                                {"NoVoterPacing", "pipeline.go", " && c.admitNotarize()", ""},
 	"TestReportsFromDifferentTimesDoNotAddUp":                 {"ReportsAddUpOverTime", "recovery.go", "c.countConcurrentReports(report.Sequence)", "c.countReporters()"},
 	"TestFourReportsDoNotBoundEarlierVotes":                   {"RejoinWithFourReports", "recovery.go", "rejoinReportCount = protocol.Quorum\n", "rejoinReportCount = protocol.Quorum - 1\n"},

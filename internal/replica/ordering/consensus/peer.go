@@ -36,6 +36,8 @@ type peer struct {
 	// one, newest first, so that a burst of delayed probes replaces only one.
 	roundTrips [5]time.Duration
 	sampledAt  instant
+	// lastRoundTrip is the latest sample.
+	lastRoundTrip time.Duration
 
 	// latestVotes are kept for the peer's recovery. They may be unverified: only
 	// the peer itself can have sent an invalid one.
@@ -89,7 +91,7 @@ func (c *Core) verifyRelayedVote(from protocol.PartyID, vote Vote) bool {
 }
 
 // probePeers broadcasts a Probe when this party starts or stops voting, or changes
-// its target term, and periodically while a finalization is due. At other
+// its target term, and periodically while a finalization may be due. At other
 // times a Probe only accompanies other messages, so that it wakes no idle peer.
 func (c *Core) probePeers() {
 	isOverdue := c.isOverdue()
@@ -98,7 +100,11 @@ func (c *Core) probePeers() {
 		sendAt = c.sentProbeAt + c.limits.probeInterval
 	}
 	if c.hasVotingQuorum() {
-		sendAt = min(sendAt, max(c.timing.dueAt, c.broadcastAt)+keepaliveInterval)
+		silentSince := c.broadcastAt
+		if !c.payloads.HasPendingEnvelope() {
+			silentSince = max(silentSince, c.timing.dueAt)
+		}
+		sendAt = min(sendAt, silentSince+keepaliveInterval)
 	}
 	if c.mayVote() != c.sentProbe.Voting || c.term.target != c.sentProbe.TargetTerm || isOverdue && !c.sentProbe.Overdue {
 		sendAt = min(sendAt, c.sentProbeAt+keepaliveInterval)
@@ -157,7 +163,7 @@ func (c *Core) addRoundTrip(p *peer, sample time.Duration) {
 		copy(p.roundTrips[1:], p.roundTrips[:])
 		p.roundTrips[0], p.sampledAt = sample, c.now
 	}
-	p.roundTrips[0] = min(p.roundTrips[0], sample)
+	p.roundTrips[0], p.lastRoundTrip = min(p.roundTrips[0], sample), sample
 	c.updateRoundTrip()
 }
 
@@ -187,16 +193,18 @@ func (p *peer) getRoundTrip() time.Duration {
 // Unreachable and silent peers count as the slowest, and two Byzantine parties
 // cannot move the result outside the range of the honest peers.
 func (c *Core) updateRoundTrip() {
-	roundTrips := make([]time.Duration, 0, protocol.PartyCount)
-	for id := protocol.PartyID(1); id <= protocol.PartyCount; id++ {
+	var medians, samples [protocol.PartyCount]time.Duration
+	for index := range medians {
+		id := protocol.PartyID(index + 1)
 		p := &c.peers[id]
-		if roundTrip := p.getRoundTrip(); roundTrip != 0 && c.now < max(c.timing.dueAt, p.heardAt)+minAbsence && c.isReachable(id) {
-			roundTrips = append(roundTrips, roundTrip)
+		if p.lastRoundTrip != 0 && c.now < max(c.timing.dueAt, p.heardAt)+minAbsence && c.isReachable(id) {
+			medians[index], samples[index] = p.getRoundTrip(), p.lastRoundTrip
+		} else if id != c.self {
+			medians[index], samples[index] = health.InfiniteLatency, health.InfiniteLatency
 		}
 	}
-	if len(roundTrips) >= protocol.Quorum-1 {
-		slices.Sort(roundTrips)
-		c.timing.roundTrip = roundTrips[protocol.Quorum-2]
+	if median := health.SelectQuorumLatency(medians); median != health.InfiniteLatency {
+		c.timing.roundTrip, c.timing.lastRoundTrip = median, health.SelectQuorumLatency(samples)
 	}
 }
 

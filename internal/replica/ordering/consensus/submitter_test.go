@@ -269,3 +269,19 @@ func TestSlowStreamsToTwoPairsDelayAnotherSubmitterBriefly(t *testing.T) {
 		}
 	}
 }
+
+// The two liars claim a larger tree, so the parties with the slow streams wait for their copies, for
+// up to seven grace periods. The rest of the limit is that of the test without liars.
+func TestSlowStreamsBesideFalseCosignaturesDelayAnotherSubmitterByAtMostTheLag(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 30 * time.Millisecond
+	s := startCluster(t, roundTrip)
+	for _, id := range selectParties(s, 3, 4).ListMembers() {
+		s.hosts[id-1].withholdsSignatures, s.hosts[id-1].claimsLargerTree = true, true
+	}
+	limit := getP99(measureLatencies(t, s, 2*time.Second)) + 7*(roundTrip+health.SchedulingMargin) + 3*roundTrip
+	scheduleSlowStreams(s, roundTrip)
+	if p99 := getP99(measureLatencies(t, s, 3*time.Second)); p99 > limit {
+		t.Errorf("p99 is %s, expected at most %s", p99, limit)
+	}
+}

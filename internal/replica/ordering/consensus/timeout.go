@@ -11,7 +11,7 @@ const (
 	// It absorbs the block interval, scheduling and fsyncs. A faulty leader can add nearly
 	// this margin and one delay to every envelope without being replaced.
 	timeoutMargin = 50 * time.Millisecond
-	// keepaliveInterval is the longest that a party sends nothing while a finalization is
+	// keepaliveInterval is the longest that a party sends nothing while a finalization may be
 	// due. So its peers know whether it could succeed the leader when that times out.
 	keepaliveInterval = timeoutMargin / 3
 	// maxExtension, plus one delay, is the longest that fetches can postpone a timeout. Two
@@ -28,7 +28,8 @@ const (
 
 // timing is the state behind the leader timeout. It affects latency, never safety.
 type timing struct {
-	roundTrip time.Duration
+	// roundTrip is from each peer's median sample, and lastRoundTrip from its latest.
+	roundTrip, lastRoundTrip time.Duration
 	// dueAt is the time since which this party expects a finalization. It may be
 	// in the future.
 	dueAt instant

@@ -59,6 +59,7 @@ func (c *Core) addAcknowledgement(from protocol.PartyID, received Acknowledgemen
 // addProven lists target once, although an acknowledgement can be forgotten and repeated.
 func (c *Core) addProven(target *entry) {
 	if !target.isProven {
+		c.hasPayloadChange = c.hasPayloadChange || !c.HasPendingEnvelope()
 		target.isProven, c.proven = true, append(c.proven, target)
 	}
 }

@@ -229,6 +229,9 @@ func (c *Core) GetWaitingSince(excluded []*protocol.Block) (time.Time, bool) {
 	return c.start.Add(waiting.readyAt), true
 }
 
+// HasPendingEnvelope implements consensus.Payloads. It can stay true until the next block is applied.
+func (c *Core) HasPendingEnvelope() bool { return len(c.accepted) > 0 || len(c.proven) > 0 }
+
 // IsQuorumFetching implements consensus.Payloads. It ignores the envelopes whose other
 // acknowledgements may be in transit, and those too recent to precede one that was ready at dueAt.
 // While its scan is not due, it repeats its last answer.
