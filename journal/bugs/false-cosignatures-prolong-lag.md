@@ -1,6 +1,6 @@
 # A faulty submitter and two liars raise the other submitters' latency
 
-Status: open. Rank 2.
+Status: deliberate. Rank 2.
 
 **Found by** a model that reviewed the mempool's wait for late copies.
 
@@ -12,4 +12,7 @@ Without the liars the stream gives 172 ms, and no fault gives 97 ms. The promise
 **Options.** Verifying those cosignatures does not help: the liars can send true ones to this party and none to the others. Requiring all six peers leaves four honest ones, which are no quorum either, and ends the wait whenever one party is down.
 Removing the wait makes a party on a congested link fetch every envelope a second time, and fails `TestLateDirectCopiesCauseNoQueries`, whose 300 ms have [just been restored](loosened-replica-tests.md). I built none of them.
 
-**Test.** `TestSlowStreamsBesideFalseCosignaturesDelayAnotherSubmitterBriefly` requires the 2 s, and is an expected failure for the limit of the test without liars.
+**Why it stays.** The delay is bounded, keeps the promise, and takes three faulty actors, while the wait protects every party on a congested link. A real fix needs peers to report that they lack a quorum
+of cosignatures, which is a new message. [Removing early proposals](../early-proposals.md) does not touch the cause.
+
+**Test.** `TestSlowStreamsBesideFalseCosignaturesDelayAnotherSubmitterByAtMostTheLag` replaces the expected failure. It requires the documented bound, 537 ms here, instead of 2 s.

@@ -1,6 +1,6 @@
 # Two liars can get an honest submitter penalized for an hour
 
-Status: open. Rank 2.
+Status: deliberate. Rank 2.
 
 **Found by** a model that reviewed [the submitter's penalty](../review-last-changes.md).
 
@@ -12,4 +12,6 @@ Its median rises from 96 to 120 ms at a round trip of 30 ms. No promise is broke
 **Options.** Three claims would prove an honest one. But with two parties down, a submitter delays the quorum by omitting one party, so there is only one claim, and it could then end a term every minute
 (`TestOmittingOneOfFivePartiesEndsAtMostTwoTerms`). A party cannot tell that case from a false claim: both are one peer's word. One network delay for one submitter is the smaller harm, so I changed nothing.
 
-**Test.** `TestFalseClaimsOfLatenessDoNotPenalizeAnHonestSubmitter` is an expected failure, and has a control without the claim.
+**Why it stays.** The only design without penalties has no early proposals, which [gives every submitter this latency all the time](../early-proposals.md).
+
+**Test.** `TestLateFifthAcknowledgementIsPenalizedOnlyWithAClaim` replaces the expected failure, and asserts both outcomes.

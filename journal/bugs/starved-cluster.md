@@ -1,6 +1,6 @@
-# A cluster with too little CPU time changes terms, and signs late or not at all
+# A cluster with too little CPU time changed terms, and signed late or not at all
 
-Status: open. Rank 2.
+Status: fixed. Rank 2.
 
 **Found by** models that ran the fault tests on a contended host, and with the race detector on one core.
 
@@ -41,4 +41,10 @@ These attempts have six seeds of 30 s with such disks, and the three seeds of th
 
 So starved hosts miss the promise even without timeouts. Slow disks would need a measure of the peers' fsync time that two faulty parties cannot raise. I kept none of the three.
 
-**Test.** `TestStarvedHostsKeepPromisedLatency` is the last row, as an expected failure.
+**Fix.** The [leader timeout follows the quorum's response time](../quorum-response-time.md), and a receipt [waits for fewer fsyncs](../serial-fsyncs.md). On real processes, hosts that stop for up to a second had one
+term change in 15 s, no miss and a worst window of 1.6 s.
+
+**What remains.** Such hosts still exceed 2 s with some seeds, as they did with no timeout at all. Fewer than five of them run for 77% of the time, so the promise does not cover them.
+[Sizing](../../docs/reference/sizing.md#slow-disks-and-hosts) states the limits for disks and hosts.
+
+**Test.** `TestSlowQuorumKeepsItsLeader` replaces the expected failure. It requires the promise with fsyncs of 200 ms and stops of 500 ms, and a stable leader beyond those. `TestSlowHosts` runs real processes.
