@@ -16,7 +16,7 @@ old value checks only approximated: a file with an objection may be misread, so 
 |---|---|
 | Require `--accept-value` | Two spellings of a UUID must have no override, so their receipts would be lost. |
 | Look up every row | A new file of a million rows with one typing error would send a million lookups. |
-| Look up all rows only if one of the first 1,000, or one that the error lists, is logged | Chosen. A refused file of 100,000 rows ends after 1.2 s on a local cluster. It misses a logged row only behind 1,000 new ones, in a file whose listed rows are all new. |
+| Look up all rows only if one of the first 1,000, or one that the error lists, is logged | Chosen at first, and later replaced by looking up every row (see below). A refused file of 100,000 rows ends after 1.2 s on a local cluster. It misses a logged row only behind 1,000 new ones, in a file whose listed rows are all new. |
 
 **Titles** are compared as sets of currencies. Of the release's test inputs, that newly refuses 50 titles, most of them with two currencies or an incidental one such as `Dollar Stores Inc`.
 It newly signs 11, such as `Amounts: USD,Settlement: EUR` above rows in both currencies. The sets are equal there, and only a grammar could tell more.
@@ -31,7 +31,7 @@ The first draft listed each column's observed values under `require`. Pasted unr
 Such columns now get an empty list, which does not load.
 
 **Ignored columns** are not read at all. I first still compared them between two rows with one ID, which catches two invoices under one ID. That contradicts what the user has stated, and refused a
-repeated row with a new row number. The summary counts repeated rows, and `--expect-count` detects them.
+repeated row with a new row number. The summary counts repeated rows, and `--expect-count` detects them. That was wrong, and [is reversed](bugs/files-ignored-column-hides-invoice.md).
 
 **Accounts.** The reader and the ledger share one check. The ledger has no override, so the check refuses only what no account has, and exempts UUIDs and providers' random tokens, in which `xx` or `nan` occur by chance.
 A bank code counts as contained only as a separate part. The refusal of UUID accounts was the replicas': (6/16)² × (10/16)² = 5.5% of them start like an IBAN. They are exempt from block version 5 on.
@@ -71,3 +71,26 @@ the peeking in the search for the header, and several wrappers. I kept the lists
 
 The first version took 7.2 s for the first file and 19.4 s for the last. Testing a cell's first and last character before the patterns gave the first gain. Parsing only one second reading of a row,
 plus those that can move a number into the amount, gave the second.
+
+## After an independent test
+
+A model that had written none of this tested it with the manual and real processes. It found that [drafts decided too much](bugs/files-draft-decides.md), that
+[two invoices under one ID became one payout](bugs/files-ignored-column-hides-invoice.md), and that [a profile's text hid damaged cells](bugs/files-profile-hides-damage.md).
+
+**Every row of a refused file is looked up.** The search among the first 1,000 rows missed a logged row behind them, which broke the promise that a logged row always gets its receipt. It is deleted, and the
+ordinary run does the lookups, with its retries. The cost is time: 20,000 rows took 4.8 s on two cores that also ran the cluster, and an unreachable gateway delays the refusal by `--retry-timeout`.
+The command says so first, and `--dry-run` needs no lookup.
+
+**Alternatives in `account`.** An export with an IBAN in some rows and a sort code and a number in others had no profile at all. Treating an empty IBAN column as no missing part would have signed
+a bare bank code for `{BLZ} {IBAN}`, so the profile names its alternatives.
+
+**A UUID account with valid check digits** keeps its form as an IBAN, and the reference now says so. It is the same 128-bit value, so it names no other payee. Signing it as written would give a logged row
+other bytes and a conflict. An objection would stop one correct row in 2,500, and its override would sign the same bytes.
+
+**Size.** These fixes added about 35 lines, and five simplifications removed as many, so the count of the table above is now 3,257. The name of the amount's column has only the titles' rule,
+one pattern finds a date's time of day, one list holds the values that contradict a payment, the draft judges no value, and the profile's loader has two cases fewer. Two larger cuts were rejected.
+
+| Cut | Lines | Why it was rejected |
+|---|--:|---|
+| The shortcuts for plain accounts, plain unsigned cells and second readings | about 20 | Validating 200,000 rows took 3.1, 3.2 and 4.0 s instead of 1.0, 1.6 and 1.3 s, in one run each on three files. |
+| The list of payable statuses | about 35, not built | Every file with `Status` set to `Approved` would need a profile, and `--expected` would need a new rule for withheld rows. |

@@ -60,7 +60,7 @@ func (v *validator) findOtherReadings(r *checkedRow) {
 			joined = left.text + ", " + right.text
 			err = v.options.ApplyAcceptedValues(fmt.Errorf("%.40q may be one beneficiary", joined), joined)
 		}
-		if err != nil {
+		if err != nil && (r.splitObjection == nil || isSplitAmount) {
 			r.splitObjection = &RowError{Line: r.line, Column: c.position, Cause: fmt.Errorf("the file is ambiguous, since each row has %d fields for %d column names: %w", len(r.record), len(v.columns), err)}
 		}
 	}

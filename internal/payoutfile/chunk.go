@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"hash/maphash"
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/payoutfile/lint"
@@ -25,8 +24,6 @@ type checkedRow struct {
 	payout     receipt.Payout
 	message    []byte
 	objections []*RowError
-	// unsignedHash covers the extra cells, in any order.
-	unsignedHash uint64
 	// splitObjection is set if another reading of the row's cells changes its payment.
 	splitObjection *RowError
 }
@@ -64,7 +61,6 @@ func (v *validator) checkRow(r *checkedRow) {
 		return
 	}
 	for _, c := range r.cells[len(v.profile.columns):] {
-		r.unsignedHash += maphash.Comparable(v.rows.seed, c)
 		if err := v.options.ApplyAcceptedValues(lint.CheckUnsignedCell(c.value, &r.payout), c.value); err != nil {
 			r.problems = append(r.problems, &RowError{Line: r.line, Column: c.column.position, Field: c.column.name, Cause: err})
 		}

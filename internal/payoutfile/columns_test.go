@@ -106,14 +106,28 @@ func TestOneErrorNamesAllColumnsAndSuggestsIgnoringOnlyUnknownOnes(t *testing.T)
 
 func TestValuesAreCheckedUnlessTheirColumnIsIgnored(t *testing.T) {
 	for expected, text := range map[string]string{
-		"not to be paid":                        formatFile("Invoice", "", "On hold"),
-		"whole units":                           formatFile("Invoice", "cents"),
-		"is not the row's account":              formatFile("account,Invoice", germanIBAN+","+britishIBAN),
-		"differ in a column that is not signed": addColumns("Invoice") + "a,k,1,EUR,A,,May\na,k,1,EUR,A,,June\n",
+		"not to be paid":           formatFile("Invoice", "", "On hold"),
+		"whole units":              formatFile("Invoice", "cents"),
+		"is not the row's account": formatFile("account,Invoice", germanIBAN+","+britishIBAN),
 	} {
 		_, _, err := readForSigning(t, text, ReadOptions{})
 		assert.CheckErrorText(t, err, expected)
 		_, _, err = readForSigning(t, strings.Replace(text, "Invoice", "Notes", 1), ReadOptions{IgnoredColumns: []string{"Notes"}})
 		assert.RequireNoError(t, err)
+	}
+}
+
+func TestRowsWithOneIDMustAgreeInEveryColumn(t *testing.T) {
+	const expected = "differ in a column that is not signed"
+	text := addColumns("Invoice") + "a,k,1,EUR,A,,May\na,k,1,EUR,A,,June\n"
+	for _, ignored := range [][]string{nil, {"Invoice"}} {
+		_, _, err := readForSigning(t, text, ReadOptions{IgnoredColumns: ignored})
+		assert.CheckErrorText(t, err, expected)
+		_, _, err = readForSigning(t, text, ReadOptions{IgnoredColumns: ignored, AcceptedValues: []string{"a"}})
+		assert.RequireNoError(t, err)
+	}
+	for _, edit := range [][2]string{{"cancelled", "other"}, {"Not Paid", "Awaiting Payment"}} {
+		_, err := readWithProfile(t, exportProfile, exportHeader+exportRow+strings.Replace(exportRow, edit[0], edit[1], 1))
+		assert.CheckErrorText(t, err, expected)
 	}
 }

@@ -106,14 +106,10 @@ func (r *csvReader) readHeader() error {
 		names = names[:len(names)-1]
 	}
 	for i, name := range names {
-		added, err := r.addColumn(name.text, i+1)
-		switch {
-		case err != nil:
+		if _, err := r.addColumn(name.text, i+1); err != nil {
 			return fmt.Errorf("line %d: %w", headerLine, err)
-		case r.containsRow(name):
+		} else if r.containsRow(name) {
 			return fmt.Errorf("line %d: a quoted name in the header holds lines that read as payout rows; remove the stray quote", headerLine)
-		case added.index >= 0 && r.findColumn(added.index) != added:
-			return fmt.Errorf("line %d: header has %s in columns %d and %d; if their names differ, choose one with --profile", headerLine, r.profile.columns[added.index].name, r.findColumn(added.index).position, i+1)
 		}
 	}
 	return nil

@@ -9,10 +9,8 @@ import (
 )
 
 var (
-	timeOfDaySyntax = regexp.MustCompile(`(?i)^(.*?\d)(?:T|,? +)(\d\d?:\d\d(?::\d\d(?:[.,]\d+)?)?(?: ?[AP]M)?) ?(.*)$`)
-	// wholeDaySyntax matches the times with which programs write a date.
-	wholeDaySyntax = regexp.MustCompile(`(?i)^(0?0:00(:00([.,]0+)?)?|12:00(:00)? ?AM|23:59(:59([.,]9+)?)?)$`)
-	utcSyntax      = regexp.MustCompile(`(?i)^(Z|UTC|GMT|\+00(:?00)?( UTC)?)?$`)
+	// wholeDaySyntax matches the times in UTC with which programs write a date.
+	wholeDaySyntax = regexp.MustCompile(`(?i)(\d)(T|,? +)(0?0:00(:00([.,]0+)?)?|12:00(:00)? ?AM|23:59(:59([.,]9+)?)?) ?(Z|UTC|GMT|\+00(:?00)?( UTC)?)?$`)
 	dateSeparators = regexp.MustCompile(`[\pZ\p{Pd}/.,]+`)
 
 	dateLayouts = []string{
@@ -26,27 +24,18 @@ func parseDate(value string) (string, error) {
 	if _, err := time.Parse(time.DateOnly, value); err == nil {
 		return value, nil
 	}
-	newError := func(cause string) error {
-		return fmt.Errorf("%.40q %s; write the day in UTC as YYYY-MM-DD", value, cause)
-	}
-	day := value
-	if match := timeOfDaySyntax.FindStringSubmatch(value); match != nil {
-		if day = match[1]; !utcSyntax.MatchString(match[3]) || !wholeDaySyntax.MatchString(match[2]) {
-			return "", newError("has a time of day, or a time zone other than UTC, but a bank may pay during the whole day")
-		}
-	}
-	day = strings.Trim(dateSeparators.ReplaceAllString(day, "-"), "-")
+	day := strings.Trim(dateSeparators.ReplaceAllString(wholeDaySyntax.ReplaceAllString(value, "$1"), "-"), "-")
 	var days []string
 	for _, layout := range dateLayouts {
 		if date, err := time.Parse(layout, day); err == nil && !slices.Contains(days, date.Format(time.DateOnly)) {
 			days = append(days, date.Format(time.DateOnly))
 		}
 	}
-	switch len(days) {
-	case 0:
-		return "", newError("is no day of the calendar, has a year of two digits, is a spreadsheet's serial date, or is not a date in a known format")
-	case 1:
+	cause := "is no day of the calendar, has a year of two digits, has a time of day or a time zone other than UTC, is a spreadsheet's serial date, or is not a date in a known format"
+	if len(days) == 1 {
 		return days[0], nil
+	} else if len(days) > 1 {
+		cause = "is ambiguous: the order of day and month makes it " + strings.Join(days, " or ")
 	}
-	return "", newError("is ambiguous: the order of day and month makes it " + strings.Join(days, " or "))
+	return "", fmt.Errorf("%.40q %s; write the day in UTC as YYYY-MM-DD", value, cause)
 }

@@ -15,7 +15,7 @@ const maxListedValues = 5
 
 // fieldHints match the folded names of the columns that a draft proposes for a field. A request ID has none.
 var fieldHints = [fieldCount]string{
-	fieldAmount: `amount($|[^c])|^(betrag|montant|import[eo]|bedrag)`, fieldCurrency: `^((payment|payout)?currency(code)?|ccy|währung|devise)$`,
+	fieldAmount: `^(payment|payout|transfer|transaction|total)?amount($|[^c])|^(betrag|montant|import[eo]|bedrag)`, fieldCurrency: `^((payment|payout)?currency(code)?|ccy|währung|devise)$`,
 	fieldBeneficiary: `^(account(holder)?|beneficiary|payee|recipient)?name(optional)?$|^(payee|recipient)$`, fieldReference: `^paymentreference$|note|memo|verwendungszweck`,
 }
 
@@ -32,27 +32,28 @@ func (c *column) describeValues() string {
 	return quoteTexts(c.samples[:min(len(c.samples), maxListedValues)]...)
 }
 
-// proposeColumns returns the columns that evidently make up f, or nil.
+// proposeColumns returns the columns that evidently make up f, or nil. It never chooses among several candidates.
 func (l *layout) proposeColumns(f field) (columns []*column) {
 	named := l.findColumn(int(f))
 	for _, c := range l.columns {
-		isBankCode := f == fieldAccount && named != nil && !named.hasIBANs && c.hasBankCodes && c.valueCount > 0 && (named.valueCount == 0 || !account.IsIBAN(named.samples[0]))
+		isBankCode := f == fieldAccount && named != nil && c.hasBankCodes && c.valueCount > 0 &&
+			(named.valueCount == 0 || !account.IsIBAN(named.samples[0]) && !account.HasBankCode(named.samples[0], c.samples[0]))
 		isCandidate := named == nil && fieldHints[f] != "" && regexp.MustCompile(fieldHints[f]).MatchString(c.foldedName)
 		if c.isUnexplained() && (isBankCode || isCandidate) {
 			columns = append(columns, c)
 		}
 	}
-	if named != nil {
-		return append(columns, named)
-	}
 	if len(columns) > 1 {
-		return nil
+		columns = nil
+	}
+	if named != nil {
+		columns = append(columns, named)
 	}
 	return columns
 }
 
 // addDraft appends a profile for the file to err, unless the user gave one. The draft does not load
-// before the user has named the request ID's column, and has decided on each column that may bear on the payment.
+// before the user has named the request ID's column, and has decided on each other column that has values and no harmless name.
 func (l *layout) addDraft(err error) error {
 	if l.profile != standardProfile {
 		return err
@@ -78,14 +79,11 @@ func (l *layout) addDraft(err error) error {
 			continue
 		}
 		listedKeys = append(listedKeys, simplifyName(c.name))
-		verdict := lint.JudgeColumn(c.name, c.samples, true)
 		switch {
-		case c.isIgnored, lint.IsHarmlessName(c.name), c.hasBankCodes && verdict == lint.ColumnPasses && c.valueCount > 0:
+		case c.isIgnored, lint.IsHarmlessName(c.name):
 			ignored = append(ignored, c.name)
 		case c.valueCount == 0:
 			fmt.Fprintf(&requirements, "%s = [\"\"]\n", quoteTexts(c.name))
-		case len(c.samples) == 1 && verdict <= lint.ColumnIsUnknown && !lint.MayBeBankCode(c.samples[0]):
-			fmt.Fprintf(&requirements, "%s = [%s]\n", quoteTexts(c.name), c.describeValues())
 		default:
 			fmt.Fprintf(&requirements, "%s = [] # the first values in the file: %s\n", quoteTexts(c.name), c.describeValues())
 		}

@@ -66,13 +66,13 @@ func (r *jsonReader) addMember(result *row, member *column, value json.RawMessag
 		text = string(value)
 	}
 	if member.index >= 0 {
-		// A number has a decimal point, whatever --decimal-separator says.
-		isLiteral := value[0] != '{' && value[0] != '[' && r.profile != standardProfile && r.options.DecimalSeparator != DecimalComma
+		// A number has a decimal point, whatever --decimal-separator says. Some programs write false for a missing value.
+		isLiteral := len(member.fields) == 0 || isNumber(text) && r.profile != standardProfile && r.options.DecimalSeparator != DecimalComma
 		name := r.profile.columns[member.index].name
 		if result.cells[member.index].column != nil {
 			return &RowError{Line: r.line, Field: name, Cause: errors.New("field occurs twice")}
 		} else if !isString && !isLiteral {
-			return &RowError{Line: r.line, Field: name, Cause: errors.New("value is not a JSON string; enclose it in quotes, or read a number with --profile")}
+			return &RowError{Line: r.line, Field: name, Cause: errors.New("value is not a JSON string; enclose it in quotes, or read a number without a sign or an exponent with --profile")}
 		}
 	}
 	result.addCell(member, text)

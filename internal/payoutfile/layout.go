@@ -3,9 +3,10 @@ package payoutfile
 import (
 	"errors"
 	"fmt"
-	"regexp"
+	"hash/maphash"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -20,8 +21,6 @@ const (
 	maxSampleLength = 200
 )
 
-var amountUnitSyntax = regexp.MustCompile(`[\p{Sc}%‰]+`)
-
 // column is a CSV column or a member name of JSON Lines.
 type column struct {
 	// name is a result of cleanText, and foldedName one of lint.FoldName.
@@ -29,12 +28,10 @@ type column struct {
 	// position is the 1-based column, or 0 in JSON Lines.
 	position int
 	// index is that in Profile.columns, or -1 for an extra column, which the profile does not read.
-	index                             int
-	isIgnored, hasBankCodes, hasIBANs bool
+	index                                int
+	isIgnored, hasAccounts, hasBankCodes bool
 	// fields holds those that use the column.
 	fields []field
-	// unit holds the symbols in name.
-	unit string
 
 	// The remaining fields describe the values of an extra column that are not empty. Only the validator writes them.
 	valueCount int
@@ -74,6 +71,8 @@ type row struct {
 	cells []cell
 	// record is set for CSV.
 	record []recordCell
+	// unsignedHash covers the cells of the columns that no field uses, ignored ones too, in any order.
+	unsignedHash uint64
 	// isUnterminated means that the file ends inside the row's last cell.
 	isUnterminated bool
 }
@@ -81,8 +80,15 @@ type row struct {
 func (r *row) addCell(column *column, value string) {
 	if column.index >= 0 {
 		r.cells[column.index] = cell{column, value}
-	} else if value = strings.TrimFunc(value, isPadding); !column.isIgnored && value != "" && value != "[]" && value != "{}" {
-		r.cells = append(r.cells, cell{column, value})
+	}
+	if len(column.fields) > 0 {
+		return
+	}
+	if value = strings.TrimFunc(value, isPadding); value != "" && value != "[]" && value != "{}" {
+		r.unsignedHash += maphash.Comparable(hashSeed, cell{column, value})
+		if column.isUnexplained() {
+			r.cells = append(r.cells, cell{column, value})
+		}
 	}
 }
 
@@ -96,6 +102,8 @@ type layout struct {
 	titles []string
 	// columns grows while JSON Lines are read. In CSV it omits the unnamed columns at the end.
 	columns []*column
+	// duplicateErr names the columns that a field or a requirement could take for another one.
+	duplicateErr error
 	// paddedRequestIDs holds the IDs whose opening quote follows an invisible character.
 	paddedRequestIDs []string
 }
@@ -108,13 +116,16 @@ func (l *layout) addColumn(name string, position int) (*column, error) {
 	key := simplifyName(name)
 	c.isIgnored = slices.ContainsFunc(slices.Concat(l.profile.ignored, l.options.IgnoredColumns), func(ignored string) bool { return simplifyName(ignored) == key })
 	if c.isIgnored && c.index >= 0 && l.profile != standardProfile {
-		return nil, fmt.Errorf("--ignore-column names %.64q, which the profile uses", c.name)
+		return nil, fmt.Errorf("the column %.64q is ignored, but the profile uses it in fields or require", c.name)
 	} else if c.isIgnored {
 		c.index = -1
 	}
+	if first := l.findColumn(c.index); position > 0 && c.index >= 0 && first != nil {
+		l.duplicateErr = fmt.Errorf("header has %s in columns %d and %d; if their names differ, a profile can tell them apart", l.profile.columns[c.index].name, first.position, position)
+		c.index = -1
+	}
 	c.fields = l.profile.listFields(c.index)
-	c.hasIBANs = findField(name) == int(fieldAccount) && strings.Contains(c.foldedName, "iban")
-	c.hasBankCodes, c.unit = lint.IsBankCodeName(name), amountUnitSyntax.FindString(name)
+	c.hasAccounts, c.hasBankCodes = findField(name) == int(fieldAccount), lint.IsBankCodeName(name)
 	l.columns = append(l.columns, c)
 	return c, nil
 }
@@ -142,6 +153,9 @@ func (l *layout) newFieldError(r *row, f field, cause error) *RowError {
 
 // checkColumns returns an error if the file lacks a column of the profile, or has one that the user's profile does not list.
 func (l *layout) checkColumns() (err error) {
+	if l.duplicateErr != nil {
+		return l.duplicateErr
+	}
 	var missing, unlisted []string
 	for index, expected := range l.profile.columns {
 		if !expected.isOptional && l.findColumn(index) == nil {
@@ -155,6 +169,9 @@ func (l *layout) checkColumns() (err error) {
 	}
 	if len(missing) > 0 {
 		err = fmt.Errorf("the file lacks the columns %s", quoteTexts(missing...))
+		if slices.ContainsFunc(l.columns, func(c *column) bool { return strings.ContainsRune(c.name, utf8.RuneError) }) {
+			err = fmt.Errorf("%w, and its header is not valid UTF-8; export the file as UTF-8", err)
+		}
 	}
 	if len(unlisted) > 0 {
 		err = errors.Join(err, fmt.Errorf("the profile does not mention the columns %.2000s; use each in fields, or list it in require or ignore", quoteTexts(unlisted...)))

@@ -35,10 +35,6 @@ func TestRowWithAnotherMeaningIsRefused(t *testing.T) {
 		"not a positive":           {formatAmount("Rs. .50", "PKR"), formatAmount("Rs..50", "PKR")},
 		"means a minor unit":       {formatAmount("7", "GBp"), formatAmount("7", "ZAc"), formatAmount("7", "USd")},
 		"not the code or":          {formatAmount("7 GBp", "GBP")},
-		"name has the unit": {
-			formatHeaderUnit("£", "EUR"), formatHeaderUnit("¢", "USD"), formatHeaderUnit("%", "EUR"),
-			`{"request_id":"a","key_id":"k","amount €":"1","currency":"USD","beneficiary":"A","reference":""}`,
-		},
 		"is not the row's account": {formatFile("account,debtor", "42,"+britishIBAN), formatFile("account,Empfänger", germanIBAN+","+britishIBAN)},
 		"marker of a missing value": {
 			header + "null,k,1,EUR,A,\n", header + "a,k,1,EUR,None None,\n", header + `a,k,1,EUR,A,\N` + "\n", header + "a,k,1,EUR,nan,\n",
@@ -69,6 +65,14 @@ func TestRowWithAnotherMeaningIsRefused(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestNameOfTheAmountsColumnIsCheckedAsATitle(t *testing.T) {
+	const object = `{"request_id":"%s","key_id":"k","amount %s":"1","currency":"%s","beneficiary":"A","reference":""}` + "\n"
+	checkRefusedOnlyForSigning(t, map[string][]string{
+		"whole units":             {formatHeaderUnit("¢", "USD"), formatHeaderUnit("%", "EUR")},
+		"mentions the currencies": {formatHeaderUnit("£", "EUR"), fmt.Sprintf(object+object, "a", "", "EUR", "b", "€", "USD")},
+	})
 }
 
 func TestRowWithOneMeaningIsAccepted(t *testing.T) {
@@ -116,12 +120,12 @@ func TestRowWithOneMeaningIsAccepted(t *testing.T) {
 }
 
 func TestIgnoredColumnIsNeitherCheckedNorSigned(t *testing.T) {
-	text := addColumns("Account,IBAN,Our IBAN,Order status,Row") +
+	text := addColumns("Account,IBAN,Our IBAN,Order status,Zone") +
 		"a,k,1,EUR,A,,42," + germanIBAN + "," + britishIBAN + ",cancelled,1\n" +
-		"a,k,1,EUR,A,,42," + germanIBAN + "," + britishIBAN + ",cancelled,2\n"
-	names := []string{"account", "our_iban", "Order status", "ROW"}
+		"a,k,1,EUR,A,,42," + germanIBAN + "," + britishIBAN + ",cancelled,1\n"
+	names := []string{"account", "our_iban", "Order status", "ZONE"}
 	messages, summary, err := readMessages(t, text, names...)
-	if err != nil || !strings.Contains(messages[0], germanIBAN) || summary.RepeatedRowCount != 1 || !strings.Contains(summary.String(), `["Account" "Our IBAN" "Order status" "Row"]`) {
+	if err != nil || !strings.Contains(messages[0], germanIBAN) || summary.RepeatedRowCount != 1 || !strings.Contains(summary.String(), `["Account" "Our IBAN" "Order status" "Zone"]`) {
 		t.Fatalf("messages are %q, the summary is %+v and the error is %v", messages, summary, err)
 	}
 	for i, name := range names {

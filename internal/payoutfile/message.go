@@ -86,7 +86,7 @@ func (l *layout) parsePayout(r *row, amounts *amountParser) (parsed receipt.Payo
 		RequestID: values[fieldRequestID], KeyID: values[fieldKeyID], Beneficiary: values[fieldBeneficiary], Reference: values[fieldReference],
 		Account: values[fieldAccount], ExecutingBank: values[fieldExecutingBank], PayBy: values[fieldPayBy], Replaces: values[fieldReplaces],
 	}
-	if errs[fieldAccount] == nil && parsed.Account != "" && l.getOnlyColumn(r, fieldAccount).hasIBANs && !account.IsIBAN(parsed.Account) {
+	if c := l.getOnlyColumn(r, fieldAccount); errs[fieldAccount] == nil && parsed.Account != "" && c.hasAccounts && strings.Contains(c.foldedName, "iban") && !account.IsIBAN(parsed.Account) {
 		errs[fieldAccount] = fmt.Errorf("%.64q is not an IBAN; name the column account if it holds other account numbers", parsed.Account)
 	}
 	if errs[fieldReplaces] == nil && parsed.Replaces != "" && parsed.Replaces == parsed.RequestID {
@@ -94,9 +94,6 @@ func (l *layout) parsePayout(r *row, amounts *amountParser) (parsed receipt.Payo
 	}
 	if code := values[fieldCurrency]; errs[fieldAmount] == nil && errs[fieldCurrency] == nil {
 		parsed.Amount, errs[fieldAmount] = amounts.parseAmount(values[fieldAmount], receipt.Currency([]byte(code)))
-		if unit := l.getOnlyColumn(r, fieldAmount).unit; !lint.IsCurrencyMark(unit, code) {
-			errs[fieldAmount] = fmt.Errorf("the column's name has the unit %q, which is not the symbol of the row's currency, %s", unit, code)
-		}
 	}
 	for f, err := range errs {
 		if err != nil {
@@ -117,31 +114,42 @@ func (l *layout) getOnlyColumn(r *row, f field) *column {
 // fillTemplate returns the text of f. That is empty if all its cells are, so a literal alone is never a value.
 func (l *layout) fillTemplate(r *row, f field) (string, error) {
 	t := &l.profile.fields[f]
-	text, emptyCount, emptyName := t.texts[0], 0, ""
+	text, emptyName, hasValue := t.texts[0], "", len(t.columns) == 0
 	for i, index := range t.columns {
 		value := strings.TrimFunc(r.cells[index].value, isPadding)
 		if value == "" {
-			emptyCount, emptyName = emptyCount+1, l.profile.columns[index].name
+			emptyName = l.profile.columns[index].name
 		} else if err := l.options.ApplyAcceptedValues(lint.CheckCell(fieldNames[f], value), value); err != nil {
 			return "", err
 		}
 		if t.isOneColumn() {
 			return r.cells[index].value, nil
 		}
-		text += value + t.texts[i+1]
+		if f == fieldAccount {
+			if iban, err := account.Normalize(value); err != nil || account.IsIBAN(iban) {
+				return iban, err // An IBAN needs no bank code.
+			}
+		}
+		hasValue = hasValue || value != ""
+		literal, next, hasAlternative := strings.Cut(t.texts[i+1], "|")
+		switch {
+		case f != fieldAccount || !hasAlternative:
+			text += value + t.texts[i+1]
+		case emptyName == "":
+			return text + value + literal, nil
+		default:
+			text, emptyName = next, ""
+		}
 	}
 	switch {
-	case emptyCount == 0:
-		return text, nil
-	case emptyCount == len(t.columns):
+	case !hasValue:
 		return "", nil
+	case emptyName == "":
+		return text, nil
 	case f == fieldBeneficiary || f == fieldReference:
 		return strings.Join(strings.Fields(text), " "), nil
 	}
-	if iban, _ := account.Normalize(text); f == fieldAccount && account.IsIBAN(iban) {
-		return iban, nil // An IBAN needs no bank code.
-	}
-	return "", fmt.Errorf("%.80q lacks a part, since the column %.64q is empty", text, emptyName)
+	return "", fmt.Errorf("%.80q lacks a part, since the column %.64q is empty", strings.TrimSpace(text), emptyName)
 }
 
 // parseField also reads, once the user has accepted it, a value that only a backend can have signed.

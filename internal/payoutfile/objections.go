@@ -21,11 +21,10 @@ func (v *validator) addObjection(r *checkedRow, f field, value string, err error
 // findObjections makes the checks of a valid row that need no other row.
 func (v *validator) findObjections(r *checkedRow) {
 	payout := &r.payout
-	v.addObjection(r, fieldRequestID, payout.RequestID, lint.CheckRequestID(payout.RequestID))
 	for _, index := range v.profile.fields[fieldRequestID].columns {
-		if part := r.cells[index].value; part != payout.RequestID && account.IsPlaceholder(part) && r.objections == nil {
-			v.addObjection(r, fieldRequestID, payout.RequestID, fmt.Errorf("the part %q of %q marks a missing value", part, payout.RequestID))
-		}
+		// A profile's prefix must not hide a damaged cell. A valid ID has no empty one.
+		part, _ := normalizeText(strings.TrimFunc(r.cells[index].value, isPadding))
+		v.addObjection(r, fieldRequestID, part, lint.CheckRequestID(part))
 	}
 	if payout.Account != "" {
 		v.checkAccount(r)
@@ -57,15 +56,17 @@ func (v *validator) checkAccount(r *checkedRow) {
 		err = fmt.Errorf("%w; a bank rejects it too, unless the bank passes it to --accept-account", err)
 	}
 	for _, c := range r.cells {
+		isPart := c.value != "" && slices.Contains(c.column.fields, fieldAccount)
+		if isPart && c.column.hasAccounts && !v.profile.fields[fieldAccount].isOneColumn() {
+			err = cmp.Or(err, account.Check(c.value, r.payout.Amount.Currency)) // A bank code must not supply its only digits.
+		}
 		if c.value == "" || !c.column.hasBankCodes {
 			continue
 		}
-		isPart := slices.Contains(c.column.fields, fieldAccount)
 		if !isPart && (len(c.column.fields) > 0 || strings.Trim(c.value, "0-") == "" || account.IsPlaceholder(c.value)) {
 			continue
 		}
 		if !isPart && !account.HasBankCode(r.payout.Account, c.value) {
-			v.needsDraft.Store(true)
 			r.objections = append(r.objections, &RowError{Line: r.line, Column: c.column.position, Field: c.column.name,
 				Cause: fmt.Errorf("the bank code %.40q would not be signed, and the account %.40q means nothing without it; join both with --profile", c.value, r.payout.Account)})
 		}
@@ -145,8 +146,12 @@ func (v *validator) findFileObjections() error {
 	if !v.hasSingleReading.Load() {
 		err = errors.Join(err, v.splitObjections.GetError())
 	}
-	if v.firstRow != nil {
-		err = errors.Join(err, v.checkTitles("the name of the amount's column", []string{v.getOnlyColumn(&v.firstRow.row, fieldAmount).name}))
+	for _, c := range v.columns {
+		if isAmount := slices.Contains(c.fields, fieldAmount); isAmount && strings.ContainsAny(c.name, "%‰") {
+			err = errors.Join(err, v.options.ApplyAcceptedValues(fmt.Errorf("the amount's column %.64q may hold rates, not whole units of a currency", c.name), c.name))
+		} else if isAmount {
+			err = errors.Join(err, v.checkTitles("the name of the amount's column", []string{c.name}))
+		}
 	}
 	return err
 }

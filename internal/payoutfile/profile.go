@@ -19,9 +19,6 @@ const (
 	maxProfileSize = 64 << 10
 )
 
-// schemeFields are those of a payment scheme's instruction, which no message can hold.
-var schemeFields = []string{"scheme", "debtor_name", "debtor_account"}
-
 // Profile says which columns make up each field, and what the other columns may hold.
 type Profile struct {
 	fields [fieldCount]template
@@ -92,10 +89,8 @@ func ReadProfile(input io.Reader) (*Profile, error) {
 	profile := &Profile{ignored: document.Ignore}
 	var errs []error
 	for _, name := range slices.Sorted(maps.Keys(document.Fields)) {
-		if slices.Contains(schemeFields, name) {
-			errs = append(errs, fmt.Errorf("fields.%s asks for a payment scheme, which this version cannot sign", name))
-		} else if !slices.Contains(fieldNames[:], name) {
-			errs = append(errs, fmt.Errorf("%.64q is no field, expected one of %s; ignore must precede [fields]", name, strings.Join(fieldNames[:], ", ")))
+		if !slices.Contains(fieldNames[:], name) {
+			errs = append(errs, fmt.Errorf("%.64q is no field that this version can sign, expected one of %s; ignore must precede [fields]", name, strings.Join(fieldNames[:], ", ")))
 		}
 	}
 	for f, name := range fieldNames {
@@ -109,11 +104,6 @@ func ReadProfile(input io.Reader) (*Profile, error) {
 			errs = append(errs, fmt.Errorf("require needs one list for %.64q, with the values that permit payment", name))
 		}
 		profile.columns[index].permittedValues = document.Require[name]
-	}
-	for _, name := range profile.ignored {
-		if profile.findColumn(name) >= 0 {
-			errs = append(errs, fmt.Errorf("ignore lists %.64q, which fields or require uses", name))
-		}
 	}
 	return profile, errors.Join(append(errs, profile.checkRequestID())...)
 }
@@ -153,6 +143,8 @@ func (p *Profile) addField(f field, text string) error {
 	switch {
 	case f == fieldAmount && len(t.columns) > 0 && !t.isOneColumn():
 		return fmt.Errorf("%.80q joins a column with other text, which could change its value; expected one column", text)
+	case f == fieldAccount && slices.ContainsFunc(strings.Split(text, "|"), func(choice string) bool { return choice != text && !strings.Contains(choice, "{") }):
+		return fmt.Errorf("%.80q has an alternative without a column", text)
 	case len(t.columns) == 0 && f != fieldRequestID:
 		_, err := parseValue(f, text)
 		return err

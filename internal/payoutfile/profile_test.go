@@ -71,7 +71,12 @@ func TestFileThatContradictsItsProfileIsRefused(t *testing.T) {
 		"but the profile requires one of":     {edit("Not Paid", "Paid"), edit("Not Paid", "")},
 		"Gross in columns 6 and 9":            {edit("E-mail", "gross")},
 		"(request_id): value is empty":        {edit("7001", "")},
-		"missing value":                       {edit("7001", "NULL"), edit("7001", "TBD"), edit("Ida", "None")},
+		"missing value":                       {edit("7001", "NULL"), edit("7001", "TBD"), edit("Ida", "None"), edit("7001", "000")},
+		"a program has reformatted":           {edit("7001", "8-Jan"), edit("7001", `"7,001"`)},
+		"label of a totals row":               {edit("7001", "Total")},
+		"no digit other than 0":               {edit("40118822", "pending")},
+		"wrong check digits":                  {edit("40118822", "GB83WEST12345698765432")},
+		"header is not valid UTF-8":           {edit("Gross", "Gro\xdf")},
 		"spreadsheet has rounded":             {edit("7001", "7.001E+12")},
 		`the column "Sort code" is empty`:     {edit("20-00-00", "")},
 		"has 5 digits, expected 6":            {edit("20-00-00", "4-00-04")},
@@ -79,18 +84,20 @@ func TestFileThatContradictsItsProfileIsRefused(t *testing.T) {
 		"mentions the currencies":             {"EUR bills\n" + exportHeader + exportRow},
 		"may be a payout":                     {exportRow + exportHeader + exportRow},
 		"read as payout rows":                 {edit(",31,", `,"31,`) + strings.Replace(exportRow, ",31,", `,32",`, 1)},
-		"is not a JSON string":                {strings.Replace(exportObject, "12.5", "[12.5]", 1)},
+		"is not a JSON string":                {strings.Replace(exportObject, "12.5", "[12.5]", 1), strings.Replace(exportObject, "7001", "false", 1), strings.Replace(exportObject, `"31"`, "false", 1)},
 	} {
 		for _, text := range texts {
 			_, err := readWithProfile(t, exportProfile, text)
 			assert.CheckErrorText(t, err, expected)
 		}
 	}
-	for name, expected := range map[string]string{"Gross (pence)": "whole units", "Gross USD": "mentions the currencies", "Gross €": "has the unit"} {
+	for name, expected := range map[string]string{"Gross (pence)": "whole units", "Gross USD": "mentions the currencies", "Gross €": "mentions the currencies"} {
 		_, err := readWithProfile(t, strings.Replace(exportProfile, "Gross", name, 1), edit("Gross", name))
 		assert.CheckErrorText(t, err, expected)
 	}
-	_, err := readWithProfile(t, exportProfile+`Unit = ["GBP"]`, strings.NewReplacer("E-mail", "Unit", "cancelled", "GBp").Replace(exportHeader+exportRow))
+	_, err := readWithProfile(t, strings.Replace(exportProfile, "Phone", "gross", 1), exportHeader+exportRow)
+	assert.CheckErrorText(t, err, `"Gross" is ignored, but the profile uses it`)
+	_, err = readWithProfile(t, exportProfile+`Unit = ["GBP"]`, strings.NewReplacer("E-mail", "Unit", "cancelled", "GBp").Replace(exportHeader+exportRow))
 	assert.CheckErrorText(t, err, "but the profile requires")
 	_, err = readWithProfile(t, strings.Replace(exportProfile, "{Sort code} ", "", 1)+`"Sort code" = ["20-00-00"]`, exportHeader+exportRow)
 	assert.CheckErrorText(t, err, "means nothing without it")
@@ -105,7 +112,7 @@ func TestInvalidProfileIsRefusedWithItsCause(t *testing.T) {
 		{"ignore =", "skip =", "line 2"},
 		{`"key-0"`, "7", "line 6"},
 		{"key_id", "key", `"key" is no field`},
-		{"[require]", "scheme = \"sepa\"\n[require]", "asks for a payment scheme"},
+		{"[require]", "scheme = \"sepa\"\n[require]", `"scheme" is no field that this version can sign`},
 		{`"GBP"`, `"Pounds"`, "fields.currency"},
 		{`amount = "{Gross}"`, "", "fields.amount: value is empty"},
 		{"{Gross}", "{Gross}00", "expected one column"},
@@ -114,7 +121,7 @@ func TestInvalidProfileIsRefusedWithItsCause(t *testing.T) {
 		{"bills-{Transfer ID}", "", "a file without request IDs"},
 		{"bills-{Transfer ID}", "bills-1", "a file without request IDs"},
 		{"bills-{Transfer ID}", "week-2-{Last name}-{Gross}", "a file without request IDs"},
-		{`"Phone"`, `"gross"`, "which fields or require uses"},
+		{"{Account number}", "{Account number} | 40118822", "an alternative without a column"},
 		{`["Not Paid", "Awaiting Payment"]`, "[]", "the values that permit payment"},
 		{"[require]", strings.Repeat("#", maxProfileSize), "more than 65536 bytes"},
 	} {
@@ -139,6 +146,7 @@ func TestDraftNeedsTheUsersDecisionsAndThenReadsTheFile(t *testing.T) {
 	for _, decision := range [][2]string{
 		{`request_id = ""`, `request_id = "{Bill no}"`}, {`"Bill no" = []`, ""}, {`key_id = ""`, `key_id = "k"`}, {`currency = ""`, `currency = "GBP"`},
 		{`"Status" = []`, `"Status" = ["Not Paid"]`}, {`"amountCurrency" = []`, `"amountCurrency" = ["source"]`}, {`"Kód" = []`, `"Kód" = ["0800"]`},
+		{`"Kind \"A\"" = []`, `"Kind \"A\"" = ["goods"]`},
 	} {
 		if _, err := ReadProfile(strings.NewReader(draft)); err == nil || !strings.Contains(draft, decision[0]) {
 			t.Fatalf("the draft loads or lacks %s:\n%s", decision[0], draft)
@@ -154,10 +162,50 @@ func TestDraftNeedsTheUsersDecisionsAndThenReadsTheFile(t *testing.T) {
 func TestDraftForAnUnknownColumnKeepsTheMessages(t *testing.T) {
 	for _, text := range []string{formatFile("Category", "Food"), jsonRowStart + `"request_id":"a","Category":"Food"}`} {
 		expected, _, _ := readMessages(t, text, "Category")
-		if messages, err := readWithProfile(t, getDraft(t, text), text); err != nil || !slices.Equal(messages, expected) {
+		if messages, err := readWithProfile(t, strings.Replace(getDraft(t, text), `"Category" = []`, `"Category" = ["Food"]`, 1), text); err != nil || !slices.Equal(messages, expected) {
 			t.Errorf("messages are %q and the error is %v, expected %q", messages, err, expected)
 		}
 	}
+}
+
+func TestDraftDecidesNothingThatBearsOnThePayment(t *testing.T) {
+	for text, expected := range map[string][]string{
+		formatFile("Notes", "DO NOT PAY"):                                                {`"Notes" = []`},
+		formatFile("Previous", "po-1"):                                                   {`"Previous" = []`},
+		formatFile("account,Sort code", germanIBAN+",", "55001201,401276"):               {`"Sort code" = []`},
+		formatFile("Acct,Sort code", "55001201,401276"):                                  {`"Sort code" = []`},
+		formatFile("account,Sort code,Team", "401276 55001201,401276,North"):             {`account = "{account}"`, `"Sort code" = []`},
+		formatFile("account,Payer sort code,Sort code", "55001201,200000,401276"):        {`account = "{account}"`, `"Sort code" = []`},
+		formatFile("IBAN,Account number,Sort code", germanIBAN+",,", ",55001201,401276"): {`"Account number" = []`, `"Sort code" = []`},
+		strings.Replace(formatFile("Net", "200"), "amount", "Fee amount", 1):             {`amount = ""`},
+	} {
+		draft := getDraft(t, text)
+		if slices.ContainsFunc(expected, func(line string) bool { return !strings.Contains(draft, "\n"+line) }) {
+			t.Errorf("the draft for %q lacks one of %q:%s", text, expected, draft)
+		}
+	}
+}
+
+func TestAccountIsTheFirstCompleteAlternative(t *testing.T) {
+	const profile = "version=1\n[fields]\nrequest_id='{ID}'\nkey_id='k'\namount='1'\ncurrency='EUR'\nbeneficiary='A'\naccount='{IBAN} | {Sort code} {Number} | {BIC} {Number}'"
+	const names, uuid = "ID,IBAN,Sort code,BIC,Number\n", "de1a7c1e-52bb-4d8a-a1c7-9e2d4b60f5e8"
+	for cells, expected := range map[string]string{
+		germanIBAN + ",,BANKDEFF,": germanIBAN, ",401276,,55001201": "401276 55001201", ",,BANKUS33,55001201": "BANKUS33 55001201",
+		",,BANKDEFF," + germanIBAN: germanIBAN, ",,BANKDEFF," + uuid: "BANKDEFF " + uuid,
+	} {
+		if messages, err := readWithProfile(t, profile, names+"a,"+cells+"\n"); err != nil || !strings.HasPrefix(messages[0], `{"account":"`+expected+`"`) {
+			t.Errorf("%s: messages are %q and the error is %v, expected the account %s", cells, messages, err, expected)
+		}
+	}
+	for _, cells := range []string{",,,55001201", ",401276,,", ",,BANKDEFF,"} {
+		_, err := readWithProfile(t, profile, names+"a,"+cells+"\n")
+		assert.CheckErrorText(t, err, "lacks a part")
+	}
+}
+
+func TestAmbiguousLineNamesTheSplitAmount(t *testing.T) {
+	_, _, err := readForSigning(t, "request_id,key_id,currency,beneficiary,amount,reference,\na,k,EUR,A,12,50,\n", ReadOptions{})
+	assert.CheckErrorText(t, err, `"12,50" may be one value`)
 }
 
 // A profile that loads gives each row a normalized payout message, and every draft is valid TOML.

@@ -211,7 +211,7 @@ func TestSpoolDistinguishesIDsWithEqualHash(t *testing.T) {
 	rows := newSpool(&memoryStorage{})
 	defer rows.file.Close()
 	assert.RequireValue(rows.addRow(Row{Line: 1, Request: client.Request{RequestID: "a"}}))
-	rows.offsets[maphash.String(rows.seed, "b")] = 0
+	rows.offsets[maphash.String(hashSeed, "b")] = 0
 	if earlier := assert.RequireValue(rows.addRow(Row{Line: 2, Request: client.Request{RequestID: "b"}})); earlier != nil || assert.RequireValue((&File{spool: rows}).FindRow("b")).Line != 2 {
 		t.Fatalf("ID b was confused with %+v", earlier)
 	}

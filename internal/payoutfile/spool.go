@@ -17,6 +17,8 @@ import (
 // message (2), which follow the header, and unsignedHash (8).
 const spoolHeaderSize = 20
 
+var hashSeed = maphash.MakeSeed()
+
 // Row is a validated row.
 type Row struct {
 	client.Request
@@ -39,7 +41,6 @@ type spool struct {
 	file   spoolStorage
 	writer *bufio.Writer
 	size   int64
-	seed   maphash.Seed
 	// offsets maps the hash of a canonical request ID to the first row with that ID. After
 	// a collision, an ID takes the next free hash value.
 	offsets map[uint64]int64
@@ -48,7 +49,7 @@ type spool struct {
 }
 
 func newSpool(file spoolStorage) *spool {
-	return &spool{file: file, writer: bufio.NewWriterSize(file, 256<<10), seed: maphash.MakeSeed(), offsets: map[uint64]int64{}, laterSpellings: map[string]int64{}}
+	return &spool{file: file, writer: bufio.NewWriterSize(file, 256<<10), offsets: map[uint64]int64{}, laterSpellings: map[string]int64{}}
 }
 
 type spoolStorage interface {
@@ -93,7 +94,7 @@ func (s *spool) addRow(request Row) (*Row, error) {
 // findSlot returns the row that addRow returns for requestID, or else a free hash value.
 func (s *spool) findSlot(requestID string) (*Row, uint64, error) {
 	canonicalID := receipt.CanonicalizeRequestID(requestID)
-	for hash := maphash.String(s.seed, canonicalID); ; hash++ {
+	for hash := maphash.String(hashSeed, canonicalID); ; hash++ {
 		offset, isUsed := s.laterSpellings[requestID]
 		if !isUsed {
 			offset, isUsed = s.offsets[hash]

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 
 	"github.com/purlane/custody/client"
@@ -28,8 +29,7 @@ type validator struct {
 
 	objections, splitObjections RowErrors
 	// hasSingleReading means that a row proves that the file's writer ends each line with a separator.
-	// needsDraft means that a profile is the remedy for an objection.
-	hasSingleReading, needsDraft atomic.Bool
+	hasSingleReading atomic.Bool
 	// firstRow is the first valid one.
 	firstRow *checkedRow
 	// previousBank is the executing_bank of the previous valid row.
@@ -60,7 +60,7 @@ func validateRows(ctx context.Context, input io.Reader, options ReadOptions, row
 	}
 	excludesRows, columnObjections := v.findColumnObjections()
 	objections := errors.Join(columnObjections, v.findFileObjections())
-	if columnObjections != nil || v.needsDraft.Load() {
+	if columnObjections != nil || objections != nil && slices.ContainsFunc(v.columns, func(c *column) bool { return c.mayCompleteAccount }) {
 		objections = v.addDraft(objections)
 	}
 	switch err = v.problems.GetError(); {

@@ -30,10 +30,9 @@ var (
 	bearingNameSyntax  = compileLazily(`replac|reissu|supersed|^orig|iban|(account|acct?|konto)(number|num|no|nr|optional)?$|(executing|paying|debit)bank|payby|due|amount|currenc|ccy|` +
 		`stat(us|ut|e)$|status|approv|hold$|held|lock|cancel|void|paid|pay$|payable|verif|disabl|ignor|duplic|direction|debit|drcr|^units?$|scale|multipl|cents`)
 
-	// stopValueSyntax matches a result of splitWords that says that a row is not to be paid, or is incoming money.
+	// stopValueSyntax matches a result of splitWords that says that a row is not to be paid, is incoming money, or has another unit.
 	stopValueSyntax = compileLazily(`^(cancell?ed|void(ed)?|rejected|declined|failed|reversed|returned|deleted|blocked|(on )?hold|draft|duplicate|(already )?paid|(not |un)approved|` +
-		`incoming|inbound|direct debit|credit (note|memo)|storniert|annul[ée]e?|(cancel|anul)ad[oa])$|(do not|don t) pay`)
-	unitValueSyntax = compileLazily(`^(in |euro? |usd )?(cents|pence|paise|minor units?|thousands|millions)$`)
+		`incoming|inbound|direct debit|credit (note|memo)|storniert|annul[ée]e?|(cancel|anul)ad[oa]|(in |euro? |usd )?(cents|pence|paise|minor units?|thousands|millions))$|(do not|don t) pay`)
 	// stateValueSyntax matches the values of a flag or a status under any name.
 	stateValueSyntax = compileLazily(`(?i)^(` + affirmativeValues + `|` + negativeValues + `|` + approvedValues + `|pending|completed?|debit|credit|[^\pL\d]+)$`)
 	// codeValueSyntax matches the forms of national bank codes, of an IFSC, and of a BIC that is no word.
@@ -146,12 +145,8 @@ func CheckUnsignedCell(value string, payout *receipt.Payout) error {
 	if isDigit(value[len(value)-1]) && !strings.Contains(value, " ") {
 		return nil // The usual number or code is spared the patterns.
 	}
-	words := splitWords(value)
-	if unitValueSyntax().MatchString(words) {
-		return fmt.Errorf("%.40q is a unit, but an amount must be in whole units of its currency", value)
-	}
-	if stopValueSyntax().MatchString(words) {
-		return fmt.Errorf("%.40q marks the row as not to be paid, or as incoming money; export only the rows that are to be paid", value)
+	if stopValueSyntax().MatchString(splitWords(value)) {
+		return fmt.Errorf("%.40q marks the row as not to be paid, or gives its amount a unit; export only the rows that are to be paid, in whole units of their currency", value)
 	}
 	return nil
 }

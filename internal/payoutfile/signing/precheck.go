@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,41 +22,6 @@ const maxBatchLookups = 32
 
 // minContainedLength is the least length at which an account counts as part of another.
 const minContainedLength = 4
-
-// wasSignedBefore reports whether a row of the first batch, or a row with an objection, is logged. A run sends its rows
-// in order, so this spares a new file that is refused the lookup of every row.
-func wasSignedBefore(ctx context.Context, signer Signer, rows *payoutfile.File) (bool, error) {
-	objectedLines := map[int]bool{}
-	if objections, found := errors.AsType[*payoutfile.RowErrors](rows.Summary.Objections); found {
-		for _, objection := range objections.Errors {
-			objectedLines[objection.Line] = true
-		}
-	}
-	lookups, ctx := errgroup.WithContext(ctx)
-	lookups.SetLimit(maxBatchLookups)
-	var isLogged atomic.Bool
-	rowCount := 0
-	for row, err := range rows.ReadRows() {
-		if err != nil || isLogged.Load() || ctx.Err() != nil {
-			lookups.Go(func() error { return err })
-			break
-		}
-		if rowCount++; rowCount > maxBatchRows && !objectedLines[row.Line] {
-			continue
-		}
-		lookups.Go(func() error {
-			_, err := signer.GetReceipt(ctx, row.RequestID)
-			if problem := client.AsError(err); err == nil || problem.Code == client.CodeArchived {
-				isLogged.Store(true)
-			} else if problem.IsRetryable() || problem.Code == client.CodeUnauthenticated {
-				return fmt.Errorf("it is unknown whether rows were signed earlier, so no receipt was fetched: %w", err)
-			}
-			return nil
-		})
-	}
-	err := lookups.Wait()
-	return isLogged.Load(), err
-}
 
 // checkRows refuses the rows that no bank could pay, or that replace another debt's payout, before they use up their IDs.
 // It skips the rows that an earlier call has checked.

@@ -75,8 +75,17 @@ func TestFileWithObjectionsGetsOnlyTheReceiptsOfLoggedRows(t *testing.T) {
 	}
 }
 
+func TestLoggedRowBehindNewRowsGetsItsReceiptInSpiteOfATitle(t *testing.T) {
+	const loggedRow = "logged,k,1,EUR,A,\n"
+	f := newFixture(t, maxBatchRows+1)
+	f.writeFile(f.InputPath, "USD payouts\n"+string(assert.RequireValue(os.ReadFile(f.InputPath)))+loggedRow)
+	assert.CheckErrorText(t, f.signFile(newSignerWithLog(t, header+loggedRow)), "the file is ambiguous")
+	f.checkReceiptIDs("logged")
+}
+
 func TestRefusalSaysIfEarlierReceiptsAreUnknown(t *testing.T) {
 	f := newFixture(t, 0)
+	f.RetryTimeout = time.Millisecond
 	f.writeFile(f.InputPath, header+"NOTPROVIDED,k,1,EUR,A,\n")
 	err := f.signFile(&mockSigner{lookupCode: client.CodeUnavailable})
 	assert.CheckErrorText(t, err, "unknown whether rows were signed earlier")

@@ -82,18 +82,20 @@ func SignFile(ctx context.Context, options Options) (*Result, error) {
 	}
 	defer rows.Close()
 	summary := rows.Summary
+	var refusal error
 	if summary.Objections == nil {
 		fmt.Fprintf(options.Progress, "Validated %d rows\n", summary.RowCount)
-	} else if isStarted, err := wasSignedBefore(ctx, options.Signer, rows); !isStarted {
-		return nil, errors.Join(err, payoutfile.NewRefusal(options.InputPath, summary.Objections))
+	} else {
+		fmt.Fprintf(options.Progress, "A check objects to the file, so no row will be logged. Looking up %d rows for the receipts of earlier runs; --dry-run lists the objections at once\n", summary.RowCount)
+		refusal = payoutfile.NewRefusal(options.InputPath, summary.Objections)
 	}
 	output, err := openReceiptFile(pending, rows, options.Verifier)
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, refusal)
 	}
 	defer output.closeOldFile()
 	if err := retryCall(ctx, options.RetryTimeout, func() error { return output.checkLog(ctx, &options) }); err != nil {
-		return nil, fmt.Errorf("this run sent no row, and %s is unchanged: %w", pending.path, err)
+		return nil, errors.Join(fmt.Errorf("this run sent no row, and %s is unchanged: %w", pending.path, err), refusal)
 	}
 
 	run := &signingRun{options: &options, output: output, rowCount: summary.RowCount, isLookupOnly: summary.Objections != nil,
@@ -108,8 +110,7 @@ func SignFile(ctx context.Context, options Options) (*Result, error) {
 	if run.result.countReceipts() < summary.RowCount {
 		err = &run.result
 		if run.isLookupOnly {
-			err = errors.Join(fmt.Errorf("%s has the receipts of the %d rows that were signed earlier", options.OutputPath, run.result.countReceipts()),
-				run.result.Refusals.GetError(), run.result.Cause, payoutfile.NewRefusal(options.InputPath, summary.Objections))
+			err = errors.Join(run.describeLookups(), refusal)
 		}
 	}
 	if err := errors.Join(err, run.getReplacedError(), run.checkVoids(ctx)); err != nil {
@@ -131,6 +132,17 @@ type signingRun struct {
 	submitterIDs map[string]bool
 	// withoutReplaced lists the signed replacements whose receipts lack the field replaced.
 	withoutReplaced payoutfile.RowErrors
+}
+
+// describeLookups returns nil if every row of a file with objections is known not to be logged.
+func (r *signingRun) describeLookups() (err error) {
+	if count := r.result.countReceipts(); count > 0 {
+		err = fmt.Errorf("%s has the receipts of the %d rows that were signed earlier", r.options.OutputPath, count)
+	}
+	if r.result.Cause != nil {
+		err = errors.Join(err, fmt.Errorf("it is unknown whether rows were signed earlier, other than those with a receipt: %w", r.result.Cause))
+	}
+	return errors.Join(err, r.result.Refusals.GetError())
 }
 
 // signRows visits every row even after signing has stopped, to keep old receipts.
@@ -212,8 +224,11 @@ func (r *signingRun) writeBatch(b *batch) error {
 		}
 	}
 	r.progress.Do(func() {
-		count := r.result.countReceipts()
-		fmt.Fprintf(r.options.Progress, "Receipts so far: %d of %d (%d%%)\n", count, r.rowCount, 100*count/r.rowCount)
+		label, count := "Receipts", r.result.countReceipts()
+		if r.isLookupOnly {
+			label, count = "Lookups", count+r.result.RefusedCount+r.result.UnsentCount
+		}
+		fmt.Fprintf(r.options.Progress, "%s so far: %d of %d (%d%%)\n", label, count, r.rowCount, 100*count/r.rowCount)
 	})
 	return nil
 }
