@@ -67,4 +67,4 @@ It pays after it has started, because collecting 7,500 permits first would delay
 | a fifteenth of a core, 6,000/s in batches of 100, one run | 9.0; 1,190 | 1.5; 786 |
 | the same in batches of 2,000, each of which needs over a second | 10.4; 1,441 | 2.6; 1,918 |
 
-With [credits](credits.md) in the SDK, the last two cases took 1.6 and 4.3 s. A quiet caller with 20 calls a second, beside batches of 3,000 at over twice the capacity of a tenth of a core, had no refusal and a p99 of 1.1 s.
+A payout file of 15,000 rows at a round trip of 30 ms took 0.67 to 0.81 s before and 0.69 to 0.79 s after, in five alternating runs on 8 cores. With [credits](credits.md) in the SDK, the last two cases took 1.6 and 4.3 s. A quiet caller with 20 calls a second, beside batches of 3,000 at over twice the capacity of a tenth of a core, had no refusal and a p99 of 1.1 s.

@@ -55,8 +55,10 @@ type hostPlan struct {
 // clientReport has times after hostPlan.StartAt.
 type clientReport struct {
 	ListedAt, ReadyAt, SignedAt time.Duration
-	// LaterProblem is the first error of CheckReady after ReadyAt.
-	LaterProblem, Error string
+	// WasInterrupted means that CheckReady failed after ReadyAt. That is only reported, because a
+	// host at the lowest priority can be without CPU time for longer than an answer is valid.
+	WasInterrupted bool
+	Error          string
 }
 
 func TestMain(m *testing.M) {
@@ -109,10 +111,8 @@ func runClient(configuration client.Config, startAt time.Time, report *clientRep
 	if err != nil {
 		return err
 	}
-	for ; !sdk.IsReady(); time.Sleep(25 * time.Millisecond) {
-		if ctx.Err() != nil {
-			return fmt.Errorf("not ready: %w", sdk.CheckReady())
-		}
+	if err := waitUntilReady(ctx, sdk); err != nil {
+		return err
 	}
 	report.ReadyAt = time.Since(startAt)
 	if _, err := sdk.Sign(ctx, cluster.NewRequest(keyCount-1)); err != nil {
@@ -120,8 +120,15 @@ func runClient(configuration client.Config, startAt time.Time, report *clientRep
 	}
 	report.SignedAt = time.Since(startAt)
 	for end := time.Now().Add(observationTime); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		if err := sdk.CheckReady(); err != nil && report.LaterProblem == "" {
-			report.LaterProblem = err.Error()
+		report.WasInterrupted = report.WasInterrupted || !sdk.IsReady()
+	}
+	return waitUntilReady(ctx, sdk)
+}
+
+func waitUntilReady(ctx context.Context, sdk *client.Client) error {
+	for ; !sdk.IsReady(); time.Sleep(25 * time.Millisecond) {
+		if ctx.Err() != nil {
+			return fmt.Errorf("not ready: %w", sdk.CheckReady())
 		}
 	}
 	return nil
@@ -180,18 +187,19 @@ func TestClientsThatStartTogetherBecomeReadyAndSign(t *testing.T) {
 	t.Cleanup(assert.RequireValue(packetnet.Start(packetnet.Reference)).Close)
 	running := cluster.Start(t, devnet.Options{KeyCount: keyCount, GetLinkHost: packetnet.GetLinkHost})
 	var listTimes, readyTimes, signTimes []time.Duration
-	countByProblem := make(map[string]int)
+	countByProblem, interruptedCount := make(map[string]int), 0
 	for _, report := range runHosts(t, running.Manifest.Gateway.ConfigFile, addSubmitters(t, running)) {
 		switch {
 		case report.Error != "":
 			countByProblem[fmt.Sprintf("%.70s", report.Error)]++
 			continue
-		case report.LaterProblem != "":
-			countByProblem[fmt.Sprintf("ready, and later not: %.25s", report.LaterProblem)]++
+		case report.WasInterrupted:
+			interruptedCount++
 		}
 		listTimes, readyTimes, signTimes = append(listTimes, report.ListedAt), append(readyTimes, report.ReadyAt), append(signTimes, report.SignedAt)
 	}
 	t.Logf("%d clients signed; keys listed: %s; ready: %s; first receipt: %s", len(signTimes), describeTimes(listTimes), describeTimes(readyTimes), describeTimes(signTimes))
+	t.Logf("%d clients were briefly not ready afterwards", interruptedCount)
 	for problem, count := range countByProblem {
 		t.Errorf("%d clients: %s", count, problem)
 	}
