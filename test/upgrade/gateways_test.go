@@ -70,12 +70,7 @@ func (r *run) checkNewRefusals() {
 	r.signRequest(signed)
 	respelled := signed
 	respelled.RequestID = strings.ToUpper(signed.RequestID)
-
-	payout := receipt.Payout{
-		RequestID: "replacement", KeyID: signed.KeyID, Replaces: "never-logged", Beneficiary: "Example GmbH",
-		Amount: receipt.Amount{Currency: assert.RequireValue(receipt.ParseCurrency("EUR")), MinorUnits: 100},
-	}
-	replacement := client.Request{RequestID: payout.RequestID, KeyID: payout.KeyID, Message: assert.RequireValue(payout.BuildMessage())}
+	replacement := buildRequest(receipt.Payout{RequestID: "replacement", KeyID: signed.KeyID, Replaces: "never-logged"})
 
 	for expected, request := range map[client.Code]client.Request{client.CodeRequestIDConflict: respelled, client.CodeInvalidRequest: replacement} {
 		// The checker does not record these calls, so it reports an entry of either.

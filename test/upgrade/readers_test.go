@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
@@ -59,13 +60,44 @@ func (r *readers) checkCommands(v version) {
 	if batch := assert.RequireValue(os.ReadFile(r.getPath(batchPath))); bytes.Count(batch, []byte("\n")) != 1 || !bytes.Contains(batch, []byte(requestID)) {
 		r.t.Errorf("%s is %q, expected only payout %s", batchPath, batch, requestID)
 	}
-	r.requireOutput(v, r.keyID, "reconcile", "--policy", "policy.txt", "--key", r.keyID, "--expected", "payouts.csv", "receipts.jsonl")
+	r.requireOutput(v, r.keyID, "reconcile", "--policy", "policy.txt", "--key", r.keyID, "--submitter", devnet.SubmitterID, "--expected", "payouts.csv", "receipts.jsonl")
 	r.requireOutput(v, requestID, "monitor", "--policy", "policy.txt", "--state", "monitor", "--once", "--key", r.keyID)
 	r.requireOutput(v, "is sound", "audit", "--policy", "policy.txt", "--state", "audit")
 	cancellation := r.newCommand(v, "cancel", "--gateway", r.Manifest.Gateway.URL, "--token-file", "gateway/token", "--expected", "payouts.csv", requestID).Run(r.t)
 	if cancellation.ExitCode != 2 {
 		r.t.Errorf("cancelling signed payout %s gives %+v, expected exit code 2", requestID, cancellation)
 	}
+}
+
+// checkVoid requires that this version's bank rejects a stolen key's payout after the operators have voided it.
+func (r *readers) checkVoid() {
+	submitterID, since := "stolen-"+rand.Text(), time.Now().Add(-time.Hour).Format(time.RFC3339)
+	r.logStep("voiding the payout of %s", submitterID)
+	r.newCommand(current, "setup", "submitter", "--dir", submitterID).RequireSuccess(r.t)
+	r.applyProposal(current, "add-submitter", submitterID, submitterID+"/submitter.pub")
+	r.applyProposal(current, "grant-keys", submitterID, r.keyID)
+	thief := r.checker.NewClient(r.NewClient(r.t, func(configuration *client.Config) {
+		configuration.SubmitterID = submitterID
+		configuration.SubmitterKey = assert.RequireValue(client.LoadSubmitterKey(r.getPath(submitterID + "/submitter.key")))
+	}))
+	request := buildRequest(receipt.Payout{RequestID: submitterID, KeyID: r.keyID})
+	signed, refusal := cluster.CallUntilDefinitive(r.t, func(ctx context.Context) (*receipt.Receipt, error) { return thief.Sign(ctx, request) })
+	if refusal != nil {
+		r.t.Fatalf("sign request %q: %v", request.RequestID, refusal)
+	}
+	cluster.RequireNoError(r.t, os.WriteFile(r.getPath("void.jsonl"), append(assert.RequireValue(json.Marshal(signed)), '\n'), 0o600))
+	r.applyProposal(current, "void-payouts", submitterID, "--since", since)
+	result := r.newCommand(current, "bank", "accept", "--state", "ledger", "--last-batch", strconv.Itoa(len(r.payoutRows)), "void.jsonl").Run(r.t)
+	if result.ExitCode != 2 || result.Stdout != "" || !strings.Contains(result.Stderr, "is void") {
+		r.t.Errorf("accepting the void payout gives %+v, expected exit code 2 and no batch", result)
+	}
+}
+
+// buildRequest completes payout to one that the bank would pay.
+func buildRequest(payout receipt.Payout) client.Request {
+	payout.Amount = receipt.Amount{Currency: assert.RequireValue(receipt.ParseCurrency("EUR")), MinorUnits: 100}
+	payout.Beneficiary, payout.Account, payout.ExecutingBank = "Example GmbH", "DE89370400440532013000", "BANKDEFF"
+	return client.Request{RequestID: payout.RequestID, KeyID: payout.KeyID, Message: assert.RequireValue(payout.BuildMessage())}
 }
 
 // checkOutdatedCommands requires that the release's readers decide nothing after the activation.

@@ -68,13 +68,15 @@ func TestRollingUpgrade(t *testing.T) {
 	profile.hasLongHistory = true
 	r := startRun(t, profile)
 	readers := r.newReaders()
-	stopLoads := r.startLoads(r.Client, r.NewClient(t, nil), testRate, 1)
+	stopLoads := r.startLoads(r.Client, r.startCurrentGateway(), testRate, 1)
 	readers.checkCommands(release)
 	readers.checkCommands(current)
+	readers.checkVoid()
 	r.runRollingUpgrade(stageChecks{
 		checkMixed: func(outdated protocol.PartySet) {
 			r.requireUnready(outdated)
 			readers.checkCommands(current)
+			readers.checkVoid()
 			r.checkKeyCreation("mixed-key")
 		},
 		checkDowngraded: func(downgraded, rebuilt protocol.PartyID) {
@@ -87,6 +89,7 @@ func TestRollingUpgrade(t *testing.T) {
 		},
 	})
 	readers.checkCommands(current)
+	readers.checkVoid()
 	r.checkKeyCreation("activated-key")
 	r.checkNewRefusals()
 	r.checkLateDowngrade(1)
