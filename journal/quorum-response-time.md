@@ -59,6 +59,12 @@ I had argued that honest peers send keepalives whenever a finalization is due. B
 The other two honest parties were silent while they fetched it, so each such envelope doubled the margin. I found that by rereading the argument, and a directed test confirmed it. A party now sends keepalives
 from the moment that it holds an envelope or has three acknowledgements of it.
 
+Another model's review found the same hole, with a margin of up to 1.57 s, and a smaller one: a faulty leader can reveal a finalization to one party first, whose heartbeat is then due one delay early.
+The measurement now starts that much later unless an envelope is due. Starting later in every case gave 2 to 4 needless term changes in 17 s with packet loss and two parties down.
+
+The review's attack still ends honest leaders' terms, as it did before, so the count of timeouts raises the margin to 350 ms. The old back-off gave it 400 ms. Resetting the count after every term
+that ends without an own timeout would be more exact, but it raised the worst p99 from 408 to 634 ms when all proposals are 100 ms late.
+
 ## The onset
 
 A margin that is measured comes too late for the first timeout. One term change with every fsync at 200 ms costs 1.3 s, so the onset decided the worst window.

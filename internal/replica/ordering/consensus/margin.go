@@ -37,7 +37,7 @@ type marginEstimator struct {
 	responders     protocol.PartySet
 	// underestimatedAt is the end of the last measurement that asked for more than twice the margin.
 	underestimatedAt instant
-	// failedTermCount is the number of consecutive terms that countTermChange has counted.
+	// failedTermCount is the number of terms that countTermChange has counted since its last reset.
 	failedTermCount int
 }
 
@@ -52,7 +52,12 @@ func (c *Core) updateMargin() {
 	e := &c.estimator
 	halfLifeCount := float64(c.now-e.decayedAt) / float64(marginHalfLife)
 	e.margin, e.decayedAt = time.Duration(float64(e.margin)*math.Exp2(-halfLifeCount)), c.now
-	if !c.hasVotingQuorum() || !c.hasReached(c.timing.dueAt+c.timing.getDelay()) {
+	keepaliveAt := c.timing.dueAt + c.timing.getDelay()
+	if _, isEnvelopeDue := c.payloads.GetWaitingSince(nil); !isEnvelopeDue {
+		// A peer may have learned of the last finalization, or of the term, one delay later.
+		keepaliveAt += c.timing.getDelay()
+	}
+	if !c.hasVotingQuorum() || !c.hasReached(keepaliveAt) {
 		e.measuringSince = never
 	} else if e.measuringSince == never {
 		e.measuringSince, e.responders = c.now, 0
@@ -93,8 +98,8 @@ func (c *Core) raiseMargin(margin time.Duration) {
 }
 
 // countTermChange is called just before this party leaves its term. It doubles the margin for
-// delays that the response time does not show. That takes timeouts in three consecutive
-// terms, which have three different leaders.
+// delays that the response time does not show. That takes three timeouts with no stopped
+// leader between them, and three consecutive terms have three different leaders.
 func (c *Core) countTermChange() {
 	e := &c.estimator
 	if c.now > c.term.enteredAt+health.FaultWindow {

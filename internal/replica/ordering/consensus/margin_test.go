@@ -157,6 +157,24 @@ func TestFaultySubmitterCannotRaiseMarginInIdleCluster(t *testing.T) {
 	}
 }
 
+// A faulty leader reveals a finalization to this party alone, which forwards it, and then proposes no heartbeat.
+func TestEarlyFinalizationDoesNotRaiseMarginInIdleCluster(t *testing.T) {
+	f := newFixture(t)
+	const roundTrip = 80 * time.Millisecond
+	f.core.timing.roundTrip = roundTrip
+	f.finalizeBlocks(f.makeChain(1, 1, nil)...)
+	f.advanceClock(heartbeatInterval)
+	// The peers' heartbeat is due one delay later, and their first keepalives take another.
+	for end := f.now.Add(roundTrip*3/2 + keepaliveInterval); f.now.Before(end); {
+		f.now = f.now.Add(time.Millisecond)
+		f.core.Wake(f.now)
+	}
+	f.receiveAllProbes()
+	if margin := f.core.getMargin(); margin != roundTrip {
+		t.Errorf("the margin is %s, expected %s", margin, roundTrip)
+	}
+}
+
 func TestOneOutageAtMostDoublesMargin(t *testing.T) {
 	t.Parallel()
 	s := startCluster(t, 30*time.Millisecond)
