@@ -60,7 +60,10 @@ The other two honest parties were silent while they fetched it, so each such env
 from the moment that it holds an envelope or has three acknowledgements of it.
 
 Another model's review found the same hole, with a margin of up to 1.57 s, and a smaller one: a faulty leader can reveal a finalization to one party first, whose heartbeat is then due one delay early.
-The measurement now starts that much later unless an envelope is due. Starting later in every case gave 2 to 4 needless term changes in 17 s with packet loss and two parties down.
+The measurement now starts that much later unless an envelope is due. Starting later in every case gave 23 instead of 14 term changes in twelve runs of 17 s with 1% of messages late.
+
+The earlier keepalives have a cost too. With 0.1% of messages late and two parties down, twelve such runs have 44 term changes instead of 3, at the same p99. The old back-offs had about two in each run.
+My guess is that the needless silence had kept the margin higher.
 
 The review's attack still ends honest leaders' terms, as it did before, so the count of timeouts raises the margin to 350 ms. The old back-off gave it 400 ms. Resetting the count after every term
 that ends without an own timeout would be more exact, but it raised the worst p99 from 408 to 634 ms when all proposals are 100 ms late.
@@ -94,7 +97,7 @@ when a hidden delay needs more: 29 to 32 instead of 5 to 6 with one disk at 150 
 ## Cost
 
 A faulty leader gets the margin that the quorum needs, which is no longer bounded by 400 ms. With two parties silent, the response time is that of the worst honest link, as it must be when those two are dead.
-With 0.1% of messages late and two parties down, the mean leader timeout was 302 ms. The old rule had 444 ms there, after 4 to 7 false changes.
+With 0.1% of messages late and two parties down, the mean leader timeout is 245 ms. The old rule had 444 ms there, after 4 to 7 false changes.
 
 ## Tests that changed
 
