@@ -32,6 +32,8 @@ type connection struct {
 	pingSentAt time.Time
 	// roundTrip is that of the latest ping, and minRoundTrip the least one. Both are 0 before the first pong.
 	roundTrip, minRoundTrip time.Duration
+	// linkDelay is the field of credit.Demand.
+	linkDelay time.Duration
 	// state is that of the latest pong.
 	state clusterState
 }
@@ -99,7 +101,7 @@ func (c *connections) sendPings(now time.Time) {
 		isEarly := c.wasResponsive.Count() < protocol.Quorum && party.roundTrip > 0 && c.getSilence(now, i) < health.RetryInterval
 		if party.conn != nil && party.pingSentAt.IsZero() && !isEarly {
 			party.pingSentAt = now
-			demand := credit.Demand{Cost: float64(c.dispatcher.demandedCost.Load()), RoundTrip: party.minRoundTrip}
+			demand := credit.Demand{Cost: float64(c.dispatcher.demandedCost.Load()), RoundTrip: party.minRoundTrip, LinkDelay: party.linkDelay}
 			party.conn.Send(&wire.ClientRequest{Body: &wire.ClientRequest_Ping{Ping: true}, Demand: demand.Encode()})
 			c.traffic[i].unreadBytes.Store(0)
 		}
@@ -127,8 +129,10 @@ func (c *connections) handlePong(now time.Time, id protocol.PartyID, pong *wire.
 	if pong.GetCaughtUp() {
 		c.ready = c.ready.With(id)
 	}
+	previousRoundTrip := party.roundTrip
 	party.roundTrip, party.pingSentAt = now.Sub(party.pingSentAt), time.Time{}
 	party.minRoundTrip = min(cmp.Or(party.minRoundTrip, party.roundTrip), party.roundTrip)
+	party.linkDelay = max(min(previousRoundTrip, party.roundTrip)-party.minRoundTrip, 0)
 	party.state = clusterState{credit.DecodeGrant(pong.GetGrant()), int(pong.GetOtherLoad().GetRequestCount())}
 	c.reportClasses(now)
 	c.reportClusterState()

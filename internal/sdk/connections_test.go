@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/purlane/custody/internal/coordinator"
 	"github.com/purlane/custody/internal/network/credit"
 	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -84,6 +86,20 @@ func TestClusterStateNeedsFivePartiesAndIgnoresTwo(t *testing.T) {
 		c.ready = c.ready.Without(5)
 		if merged := c.mergeStates(); merged != (clusterState{}) {
 			t.Errorf("four parties gave %+v, expected no grant", merged)
+		}
+	}
+}
+
+func TestLinkDelayNeedsTwoSlowPingsInARow(t *testing.T) {
+	const ms = time.Millisecond
+	now, engine := time.Unix(1000, 0), &Engine{metrics: newMetrics(nil)}
+	c := newConnections(coordinator.New(coordinator.Config{}), newDispatcher(engine), engine.metrics)
+	for _, step := range []struct{ roundTrip, expected time.Duration }{{30 * ms, 0}, {900 * ms, 0}, {30 * ms, 0}, {200 * ms, 0}, {300 * ms, 170 * ms}} {
+		c.parties[0].pingSentAt = now
+		now = now.Add(step.roundTrip)
+		c.handlePong(now, 1, &wire.Pong{CaughtUp: true})
+		if delay := c.parties[0].linkDelay; delay != step.expected {
+			t.Errorf("got a link delay of %v after the step %+v", delay, step)
 		}
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/purlane/custody/internal/network/credit"
 )
 
 func TestOverloadBySeveralClientsKeepsGoodputAndBoundsLatencyFromItsOnset(t *testing.T) {
@@ -203,8 +205,8 @@ func TestLoadOfSeveralClientsBelowCapacityIsServedOnASlowCluster(t *testing.T) {
 			m := newQueueModel(clientCount)
 			m.roundTrip, m.baseLatency = test.roundTrip, test.baseLatency
 			m.runWrites(30*time.Second, 12_000, 100_000)
-			// The gap delays both the envelope and the ping for a larger grant.
-			requireNoRefusal(t, m, test.baseLatency+100*time.Millisecond+2*m.clients[0].grant.EnvelopeGap.Round(modelStep), clientCount, int(test.baseLatency.Milliseconds()))
+			// The gap delays the envelope, the ping that states the first demand, and the one that gets the larger grant.
+			requireNoRefusal(t, m, test.baseLatency+100*time.Millisecond+3*m.clients[0].grant.EnvelopeGap, clientCount, int(test.baseLatency.Milliseconds()))
 		}
 	}
 }
@@ -244,7 +246,10 @@ func TestSubmitterThatKeepsSubmissionsOpenCausesNoRefusal(t *testing.T) {
 func TestManyClientsSendFewEnvelopes(t *testing.T) {
 	for _, clientCount := range []int{120, 400} {
 		m := newQueueModel(clientCount)
-		m.envelopeCost = 24
+		m.envelopeCost = credit.EnvelopeCost
+		for i, client := range m.clients {
+			client.arrivals[classWrite] = float64(i % callLoad.requestCount) // The calls do not arrive in lockstep.
+		}
 		m.runWrites(10*time.Second, 12_000, 45_000)
 		if rate := m.envelopeCount / 10; rate > 1100 {
 			t.Errorf("%d clients sent %d envelopes a second, expected at most 1,100", clientCount, rate)

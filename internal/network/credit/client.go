@@ -8,7 +8,7 @@ import (
 
 const (
 	// ownDelay is the queueing delay that each client is granted for its own throughput.
-	ownDelay = 200 * time.Millisecond
+	ownDelay = 180 * time.Millisecond
 	// saturationDelay is below ownDelay, so a client whose grant has stopped growing is saturated.
 	saturationDelay = 150 * time.Millisecond
 	// maxDeliveryGap exceeds the time between the ends of two submissions at a saturated party.
@@ -18,6 +18,8 @@ const (
 	// A commit counts as stalled once it has taken minStallTime, commitRoundTripCount round trips, and 1.5 times the latest one.
 	minStallTime         = 600 * time.Millisecond
 	commitRoundTripCount = 4
+	maxOverloadFactor    = 4
+	linkDecayTime        = 2 * time.Second
 )
 
 // Client is the account of one connection of a submitter.
@@ -25,7 +27,10 @@ type Client struct {
 	window      *Window
 	submitterID string
 	demand      Demand
-	throughput  throughput
+	pingedAt    time.Time
+	// linkDelay is the decaying peak of demand.LinkDelay. A full link delays pings only now and then.
+	linkDelay  time.Duration
+	throughput throughput
 	// uncommitted holds the tickets that wait for their commit, oldest first.
 	uncommitted list.List
 	// openedCost and closedCost are sums over all tickets.
@@ -53,14 +58,17 @@ func (c *Client) ComputeGrant(now time.Time, demand Demand) Grant {
 	w := c.window
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	c.demand = demand
+	c.linkDelay = max(demand.LinkDelay, time.Duration(float64(c.linkDelay)*computeDecay(now.Sub(c.pingedAt), linkDecayTime)))
+	c.demand, c.pingedAt = demand, now
 	w.divideCredits(now)
 	return Grant{Limit: c.computeLimit(now), EnvelopeGap: w.envelopeGap, IsSaturated: c.isSaturated(now)}
 }
 
 // computeLimit adds one envelope, which could otherwise take all of a small share.
 func (c *Client) computeLimit(now time.Time) float64 {
-	limit := c.computeOwnLimit(now) + c.share
+	// The share shrinks with a long queue, because initialCost can be far too much for a small party.
+	overloadFactor := min(max(float64(c.getCommitDelay(now))/float64(saturationDelay), 1), maxOverloadFactor)
+	limit := c.computeOwnLimit(now) + c.share/overloadFactor
 	if !c.isSaturated(now) && !c.throughput.hasMetQueue(now) {
 		// This is slow start. The rate starts at the same value and can double in each round, however slow the
 		// disks and the network are. The grant must last until the next pong, which is a round trip later.
@@ -80,6 +88,16 @@ func (c *Client) getBaseLatency(now time.Time) time.Duration {
 	return c.window.envelopeGap + c.demand.RoundTrip + c.getCommitTime(now)
 }
 
+// getCommitDelay returns the time that a commit waits for the party's processors and its link.
+func (c *Client) getCommitDelay(now time.Time) time.Duration {
+	return c.window.processors.getDelay(now) + commitRoundTripCount*c.linkDelay
+}
+
+// computeCommitTime returns the part of a wait for a commit that is no queueing delay.
+func (c *Client) computeCommitTime(now time.Time, wait time.Duration) time.Duration {
+	return min(max(wait-c.getCommitDelay(now), 0), maxCommitTime)
+}
+
 // getCommitTime returns the least one of the latest round. While there is spare capacity it also follows the oldest uncommitted
 // submission, and so rises as soon as a disk slows down. In a stall it stops rising, because more work would only lengthen the recovery.
 func (c *Client) getCommitTime(now time.Time) time.Duration {
@@ -87,7 +105,7 @@ func (c *Client) getCommitTime(now time.Time) time.Duration {
 	if oldest == nil || c.throughput.hasMetQueue(now) {
 		return c.throughput.commitTime
 	}
-	elapsed := c.window.computeCommitTime(now, now.Sub(oldest.Value.(*Ticket).submittedAt))
+	elapsed := c.computeCommitTime(now, now.Sub(oldest.Value.(*Ticket).submittedAt))
 	stallTime := max(minStallTime, commitRoundTripCount*c.demand.RoundTrip, c.latestCommitTime*3/2)
 	return max(min(elapsed, stallTime), c.throughput.commitTime)
 }
@@ -95,7 +113,7 @@ func (c *Client) getCommitTime(now time.Time) time.Duration {
 // isSaturated is false in a stall, in which the processors are idle and no submission ends.
 func (c *Client) isSaturated(now time.Time) bool {
 	isDelivering := now.Sub(c.window.throughput.closedAt) < maxDeliveryGap
-	return c.window.processors.getDelay(now) > saturationDelay || isDelivering && (c.wasQueued || c.throughput.hasMetQueue(now))
+	return c.getCommitDelay(now) > saturationDelay || isDelivering && (c.wasQueued || c.throughput.hasMetQueue(now))
 }
 
 func (c *Client) getDemandedCost() float64 { return max(c.demand.Cost, c.openedCost-c.closedCost) }

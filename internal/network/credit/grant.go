@@ -8,9 +8,9 @@
 // wait for the replica's processors, for nonces, for the signers, for the links, and for the client itself.
 //
 // A party's window is its throughput multiplied by the commit time, a round trip and a
-// queueing delay of 400 ms. By Little's law it grows while the delay is below that, and shrinks
+// queueing delay of 380 ms. By Little's law it grows while the delay is below that, and shrinks
 // while it is above, whatever the disks and the network add. Each client is granted the part of the
-// window that its own throughput needs, with half of that delay. The other half is divided
+// window that its own throughput needs, with about half of that delay. The rest is divided
 // max-min fairly among the submitters, and then among their clients. As in FAST TCP, the
 // rates of the clients that exhaust their grants converge to the proportions of that division.
 // A client that is slow, or that never releases a submission, lowers only its own throughput.
@@ -42,9 +42,9 @@ const (
 	requestCost = 0.7
 	byteCost    = requestCost / 1024
 
-	// maxEnvelopeGap is reached at about 550 busy clients.
-	maxEnvelopeGap = 450 * time.Millisecond
-	// maxRoundTrip bounds the round trip that a client can state.
+	// maxEnvelopeGap keeps the latency under a second with any number of clients.
+	maxEnvelopeGap = 500 * time.Millisecond
+	// maxRoundTrip bounds the times that a client can state.
 	maxRoundTrip = time.Second
 )
 
@@ -108,16 +108,24 @@ type Demand struct {
 	Cost float64
 	// RoundTrip is the least one of the connection.
 	RoundTrip time.Duration
+	// LinkDelay is the time by which both of the latest two pings exceeded RoundTrip. A pause or a loss delays only one.
+	LinkDelay time.Duration
 }
 
 // Encode returns the demand as part of a ping.
 func (d Demand) Encode() *wire.Demand {
-	return &wire.Demand{CreditCount: encodeCost(d.Cost), RoundTripUs: uint32(min(d.RoundTrip, maxRoundTrip).Microseconds())}
+	return &wire.Demand{CreditCount: encodeCost(d.Cost), RoundTripUs: encodeTime(d.RoundTrip), LinkDelayUs: encodeTime(d.LinkDelay)}
 }
 
 // DecodeDemand returns the zero Demand for nil.
 func DecodeDemand(encoded *wire.Demand) Demand {
-	return Demand{float64(encoded.GetCreditCount()), min(time.Duration(encoded.GetRoundTripUs())*time.Microsecond, maxRoundTrip)}
+	return Demand{float64(encoded.GetCreditCount()), decodeTime(encoded.GetRoundTripUs()), decodeTime(encoded.GetLinkDelayUs())}
+}
+
+func encodeTime(value time.Duration) uint32 { return uint32(min(value, maxRoundTrip).Microseconds()) }
+
+func decodeTime(microseconds uint32) time.Duration {
+	return min(time.Duration(microseconds)*time.Microsecond, maxRoundTrip)
 }
 
 func encodeCost(cost float64) uint32 { return uint32(min(math.Ceil(cost), math.MaxUint32)) }

@@ -21,6 +21,10 @@ func (p *processorDelay) getDelay(now time.Time) time.Duration {
 	return commitStepCount*p.intake.getMean(now) + p.apply.getMean(now)
 }
 
+func computeDecay(age, decayTime time.Duration) float64 {
+	return math.Exp(-float64(age) / float64(decayTime))
+}
+
 // decayingMean falls to 0 without samples.
 type decayingMean struct {
 	sum, weight float64
@@ -29,7 +33,7 @@ type decayingMean struct {
 
 func (m *decayingMean) applyDecay(now time.Time) {
 	if now.After(m.updatedAt) {
-		factor := math.Exp(-float64(now.Sub(m.updatedAt)) / float64(meanDecayTime))
+		factor := computeDecay(now.Sub(m.updatedAt), meanDecayTime)
 		m.sum, m.weight, m.updatedAt = factor*m.sum, factor*m.weight, now
 	}
 }

@@ -12,8 +12,6 @@ const (
 	sharedDelay = 200 * time.Millisecond
 	// initialCost is divided before any throughput is known. Seven parties that share one core need a second for it.
 	initialCost = 2048
-	// Saturated processors lower initialCost by up to maxOverloadFactor.
-	maxOverloadFactor = 4
 	// maxCommitTime is the promised latency. A longer commit time counts as queueing delay,
 	// which bounds the window if ordering itself is the bottleneck.
 	maxCommitTime = 2 * time.Second
@@ -22,9 +20,8 @@ const (
 	// divisionInterval bounds the rate of divisions, each of which visits all clients.
 	divisionInterval = 10 * time.Millisecond
 
-	// N busy clients get an envelope gap of gapUnit × (√N − 1). The square root balances each
-	// client's wait against the parties' cost for all envelopes.
-	gapUnit = 20 * time.Millisecond
+	// Each further busy client adds gapPerClient to the envelope gap, so all together send at most 400 envelopes a second that are not full.
+	gapPerClient = 2500 * time.Microsecond
 	// The gap also has 1/processorGapDivisor of the time by which the wait for processors exceeds saturationDelay.
 	processorGapDivisor = 3
 )
@@ -81,20 +78,9 @@ func (w *Window) GetStatus(now time.Time) Status {
 
 // computeEnvelopeGap makes envelopes larger if there are many clients, or if the processors are saturated.
 func (w *Window) computeEnvelopeGap(now time.Time) time.Duration {
-	clientGap := time.Duration(float64(gapUnit) * (math.Sqrt(float64(max(w.busyCount, 1))) - 1))
+	clientGap := time.Duration(max(w.busyCount-1, 0)) * gapPerClient
 	processorGap := max(w.processors.getDelay(now)-saturationDelay, 0) / processorGapDivisor
 	return min(clientGap+processorGap, maxEnvelopeGap)
-}
-
-// computeSharedCost returns the credits to divide. Their minimum shrinks in proportion if even that saturates the processors.
-func (w *Window) computeSharedCost(now time.Time) float64 {
-	overloadFactor := min(max(float64(w.processors.getDelay(now))/float64(saturationDelay), 1), maxOverloadFactor)
-	return max(w.throughput.getRate(now)*sharedDelay.Seconds(), initialCost/overloadFactor)
-}
-
-// computeCommitTime returns the part of a wait for a commit that is no queueing delay.
-func (w *Window) computeCommitTime(now time.Time, wait time.Duration) time.Duration {
-	return min(max(wait-w.processors.getDelay(now), 0), maxCommitTime)
 }
 
 // divideCredits sets the share of each client, unless that was done within divisionInterval.
@@ -114,7 +100,8 @@ func (w *Window) divideCredits(now time.Time) {
 		}
 		groups, submitterDemands = append(groups, group), append(submitterDemands, group.totalDemand)
 	}
-	for groupIndex, submitterShare := range divideFairly(w.computeSharedCost(now), submitterDemands) {
+	sharedCost := max(w.throughput.getRate(now)*sharedDelay.Seconds(), initialCost)
+	for groupIndex, submitterShare := range divideFairly(sharedCost, submitterDemands) {
 		group := groups[groupIndex]
 		for i, share := range divideFairly(submitterShare, group.demands) {
 			group.clients[i].share = share

@@ -25,8 +25,8 @@ func TestDivisionIsMaxMinFair(t *testing.T) {
 	}
 }
 
-// stageTimes holds the duration of each stage of a submission. commit includes apply.
-type stageTimes struct{ intake, commit, apply, signing time.Duration }
+// stageTimes holds the duration of each stage of a submission. commit includes apply, and link is the delay of the pings.
+type stageTimes struct{ intake, commit, apply, signing, link time.Duration }
 
 // runSubmissions opens an envelope of 500 requests every 50 ms for 3 s, and returns the time of the last event.
 func runSubmissions(client *Client, times stageTimes) (now time.Time) {
@@ -35,6 +35,7 @@ func runSubmissions(client *Client, times stageTimes) (now time.Time) {
 	for i := range stepCount {
 		now = startTime.Add(time.Duration(i) * step)
 		if i%5 == 0 {
+			client.ComputeGrant(now, Demand{LinkDelay: times.link})
 			tickets[now] = client.OpenTicket(now, 500, 150_000)
 			tickets[now].MarkSubmitted(now, times.intake)
 		}
@@ -57,10 +58,11 @@ func TestWindowFollowsQueueingDelayAndNotCommitTime(t *testing.T) {
 		"slow disks":           {stageTimes{commit: 1000 * ms}, false},
 		"queue at the signers": {stageTimes{commit: 100 * ms, signing: 900 * ms}, true},
 		"queue at the chain":   {stageTimes{commit: 1000 * ms, apply: 900 * ms}, true},
+		"full link":            {stageTimes{link: 220 * ms, commit: 1000 * ms}, true},
 		"starved replica":      {stageTimes{intake: 50 * ms, commit: 1000 * ms}, true},
 	} {
 		client := new(Window).AddClient("backend")
-		grant := client.ComputeGrant(runSubmissions(client, test.times), highDemand)
+		grant := client.ComputeGrant(runSubmissions(client, test.times), Demand{Cost: highDemand.Cost, LinkDelay: test.times.link})
 		if openCost := client.openedCost - client.closedCost; grant.IsSaturated != test.isSaturated || grant.Limit < openCost != test.isSaturated {
 			t.Errorf("%s: got %+v for %.0f open credits, expected fewer credits only if saturated is %t", name, grant, openCost, test.isSaturated)
 		}

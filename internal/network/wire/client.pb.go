@@ -245,7 +245,9 @@ type Demand struct {
 	// The cost of the client's calls, whether they are in flight or wait for admission.
 	CreditCount uint32 `protobuf:"varint,1,opt,name=credit_count,json=creditCount,proto3" json:"credit_count,omitempty"`
 	// The least round trip of a ping on this connection, in microseconds.
-	RoundTripUs   uint32 `protobuf:"varint,2,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
+	RoundTripUs uint32 `protobuf:"varint,2,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
+	// The time by which both of the latest two pings exceeded that, in microseconds.
+	LinkDelayUs   uint32 `protobuf:"varint,3,opt,name=link_delay_us,json=linkDelayUs,proto3" json:"link_delay_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -290,6 +292,13 @@ func (x *Demand) GetCreditCount() uint32 {
 func (x *Demand) GetRoundTripUs() uint32 {
 	if x != nil {
 		return x.RoundTripUs
+	}
+	return 0
+}
+
+func (x *Demand) GetLinkDelayUs() uint32 {
+	if x != nil {
+		return x.LinkDelayUs
 	}
 	return 0
 }
@@ -1086,10 +1095,11 @@ const file_client_proto_rawDesc = "" +
 	"pool_depth\x18\x05 \x01(\rH\x00R\tpoolDepth\x12#\n" +
 	"\x03job\x18\x06 \x01(\v2\x0f.custody.v1.JobH\x00R\x03job\x12*\n" +
 	"\x06demand\x18\a \x01(\v2\x12.custody.v1.DemandR\x06demandB\x06\n" +
-	"\x04body\"O\n" +
+	"\x04body\"s\n" +
 	"\x06Demand\x12!\n" +
 	"\fcredit_count\x18\x01 \x01(\rR\vcreditCount\x12\"\n" +
-	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\x86\x03\n" +
+	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\x12\"\n" +
+	"\rlink_delay_us\x18\x03 \x01(\rR\vlinkDelayUs\"\x86\x03\n" +
 	"\x0eClientResponse\x12&\n" +
 	"\x04pong\x18\x01 \x01(\v2\x10.custody.v1.PongH\x00R\x04pong\x12/\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x13.custody.v1.OutcomeH\x00R\aoutcome\x12/\n" +
