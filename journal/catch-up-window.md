@@ -40,7 +40,6 @@ The fourth row is slower than the second, although its budget is above that rate
 On 100 Mbit/s a party reaches 137,000 a second, or 87% of the link. The live load's p99 was 402 to 536 ms before and 350 to 476 ms now, without a miss.
 
 **The goal itself was not measured:** no run had 100,000 live payouts a second, a paused party, or cores of its own for each party. One party's rate is 5 to 20% above what the goal needs, and a paused one first has to reconnect. So the margin is thin.
-The report of over 30 s on 12 Mbit/s beside two trickling peers did not reproduce with either version; this benchmark has payouts, and no live load in that case.
 
 ## The window
 
@@ -71,6 +70,26 @@ cores were busy, which counts as congestion. A host at 100,000 payouts/s may wel
 | A floor in proportion to the load, from 16,000 entries a second on | Chosen. The required link grows in that proportion, and so does what a party has missed. At 100,000/s it is 26 MB/s, a fifth of 1 Gbit/s. |
 
 The load is counted in block time, so that a server's own catch-up does not raise it. The cost: on 100 Mbit/s at 40,000 payouts/s, which is over three times its rating, two faulty requesters can take 84% of a server's link instead of 34%.
+
+## Large ranges on a slow link
+
+A catch-up on 12 Mbit/s beside two trickling peers had once taken over 30 s, for an unknown cause. Payouts did not show it, so I gave the backlog random messages of 300 bytes, in a local change of `BuildRequest`.
+A range then has 330 kB instead of 70. These runs used two cores. The link needs 6.9 s for the 30,000 requests.
+
+| Version | Peers | Seconds | Fetched MB, of 10 needed |
+|---|---|---|---|
+| 9c60989 | two trickle | 20.8, 16.0, 22.1 | 12 to 15 |
+| now | two trickle | 18.6, 14.3, 14.4 | 11 to 14 |
+| 9c60989 | none trickles | 27.9, 26.3, 25.2 | 19 to 21 |
+| now | none trickles | 27.5, 20.3, 20.2 | 16 to 19 |
+| a least window of 1 | none trickles | 38.3, 35.5 | 18 to 19 |
+| ranges of 64 KiB | none trickles | 15.8, 18.5 | 13 to 14 |
+| a silence timeout of 1 s | none trickles | 16.4, 18.5 | 13 to 15 |
+| both of those | none trickles | 13.4, 11.3 | 11 |
+
+**So the trickling peers are not the cause.** The time goes into needless hedges. The likely reason is that one response is a burst on 16 stripes, four times the link's queue, so that TCP waits for a timeout and the honest peer looks silent.
+Neither remedy was kept. Smaller ranges add round trips to each return on the reference network, and a longer timeout delays the hedge of a peer that has just failed. Both count against the return bound, while this link has an eighth of the required bandwidth.
+On 100 Mbit/s, 100,000 such requests took 2.87, 2.94 and 2.88 s before, and 3.02, 2.96 and 2.89 s now, without duplicates.
 
 ## Wrong guesses
 
