@@ -10,7 +10,9 @@ The chain, the log, the index and the snapshots are now types that hold only wha
 `Store` embeds the four, so that its callers are unchanged, and has 22 methods of its own. Forwarding each exported method would have added 30 functions without logic.
 Packages of their own were rejected for now: the tests damage one component and watch another, through private fields.
 
-Four of the mutexes only kept `Close` from running during a write. One read lock does that now. Hashing the tree keeps its own mutex, because any reader can start it, also inside a write, and a nested read lock can deadlock with `Close`.
+The comments said that four of the mutexes kept `Close` from running during a write. One read lock does that now. **I was wrong to remove the checkpoint's mutex:** it also serialized the two callers during a refresh, which then shared one temporary file
+and stopped the replica. No test of the store had two callers, and I had not run the membership tests. A reviewing model found it within a quarter of an hour, and restored the mutex with a test. The blocks, entries and snapshots each have one writer.
+Hashing the tree keeps its own mutex, because any reader can start it, also inside a write, and a nested read lock can deadlock with `Close`.
 
 The size of the chain's segments, its retention and the interval of the snapshots' scrubber are now limits that tests lower, from 65,536 to 4,096 blocks and from 10 s to 1 s.
 The package's tests took 46 s before, and 22 to 32 s in three runs afterwards. The tests of stored formats and of released stores keep the real size.

@@ -21,9 +21,9 @@ Request IDs stay arbitrary, exact and permanent.
 | Term | Meaning |
 |---|---|
 | index key | The bytes under which an entry is indexed: its request ID or, for a UUID logged under version 5, the lower-case form with hyphens. |
-| lookup keys | For an envelope: each request ID and each `replaces`, both as its own bytes and, for a UUID, in that form; for a lookup or cancellation, also the other spellings that the store probes for it. They depend only on the envelope's bytes, never on the rules or the state. |
-| matches | The entries whose index key is one of an envelope's lookup keys. `Apply` reaches every verdict about an ID from them alone. |
-| old entry | One that was logged more than `oldEntryAge`, one day, ago. No party deletes a younger chunk. |
+| lookup keys | For an envelope: each request ID and each `replaces`, both as its own bytes and, for a UUID, in that form; for a lookup or cancellation, also the other spellings that the store probes for it. A position has up to 9. They depend on the envelope's bytes and on the active rules, which say what a valid `replaces` is. The **keys digest** is the SHA-256 hash of the sorted keys, each with its length. |
+| matches | The entries whose index key is one of an envelope's lookup keys. They are all of them, before `selectMatches` chooses one for each ID. `Apply` makes that choice once, on the matches below and above S together. |
+| old entry | One that was logged more than `oldEntryAge`, one day, ago. Every age in this design is in block time. No party deletes a younger chunk. |
 | joiner | A party whose own index does not yet cover the entries below S, the tree size of the snapshot that it has installed. |
 | sealed segment | A full segment below the newest durable snapshot. |
 
@@ -78,15 +78,15 @@ background work, so that none can starve another. A public reader without a perm
 
 ## Rejoining before the index is complete
 
-1. The party installs a snapshot that three peers offer, as today. It does so when it is `RetainedBlockCount` blocks or 2^22 entries behind, or is a pending member.
+1. The party installs a snapshot that three peers offer, as today. It does so when it is `RetainedBlockCount` blocks or 2^22 entries behind, or is a pending member. If its own index lacks fewer than 2^24 entries below S, it fetches and indexes those first, as today, and never becomes a joiner.
    It first records S, and the missing ranges of the log and the chain, in `progress`.
 2. It fetches the entries that its signers need, which the state lists, with their attachments and branches. That is 10 kB for each independent key.
-3. It opens an empty second index, `ids-recent/`, for the entries from S on. The main index `ids/` keeps what it has, [0, E). A further snapshot replaces `ids-recent/` and S.
+3. It opens an empty second index, `ids-recent/`, for the entries from S on. The main index `ids/` keeps what it has, [0, E). A further snapshot replaces `ids-recent/` and S, and makes every envelope unresolved.
 4. It applies the blocks above the snapshot and rejoins consensus as today. An envelope's matches are those in `ids-recent/`, and those below S that three peers state.
-5. The backfill extends `ids/` in log order: from the [archive's copy](#the-copy-of-the-index), and then from verified chunks. When E reaches S, the party stops asking and starts answering.
+5. The backfill extends `ids/` in log order: from the [archive's copy](#the-copy-of-the-index), and then from verified chunks. E counts only entries whose branches, and whose tags or chunks, are local. When E reaches S, the party probes new envelopes in `ids/` instead of asking, and starts answering. It keeps an envelope's tally until it has probed that envelope there.
    When E reaches the tree size, the writer switches to `ids/` between two blocks and deletes `ids-recent/`. A start that finds E ≥ the snapshot's size deletes it too.
 
-The two indexes need not share a fingerprint key, so step 3 never waits for the bucket. A party that has lost only `ids/` takes the same path, with S from its own snapshot.
+The two indexes need not share a fingerprint key, so step 3 never waits for the bucket. A probe therefore names the indexes that it has searched, and `ResolveProbe` repeats it if they have changed. An `ids/` whose key is not the catalog's is either extended from chunks or discarded for the copy, whichever fetches less. A party that has lost only `ids/` takes the same path, with S from its own snapshot.
 `ids-recent/` is an ordinary index, so the [same rule](#the-index) bounds its memory and reads however long the backfill takes. It has all of `filter_memory_mib` while E < S, because nothing searches `ids/` then, and half afterwards.
 Four days add 8 GB to it at the average rate, and 600 GB at the peak. Until the switch, a fresh ID can cost one read in each index.
 While E < S, the public lookup of an ID that neither index has gets 503, never 404.
@@ -100,7 +100,7 @@ message MatchQuery {
   uint64 tree_size = 1;           // S
   bytes root = 2;                 // of the first S entries
   uint32 rules_version = 3;       // the definition of index keys and lookup keys; 5
-  repeated bytes digests = 4;     // at most 256 envelopes
+  repeated bytes digests = 4;     // at most 256 envelopes and 18,432 lookup keys, which one envelope can have
   repeated uint64 heights = 5;    // for each, the block that has it, or 0
 }
 message MatchAnswer {
@@ -110,13 +110,15 @@ message MatchAnswer {
   bytes digest = 4;
   repeated uint64 indexes = 5;    // the matches below S: confirmed, ascending, without repetition
   bool is_known = 6;              // false, and no indexes, if the peer cannot answer
+  bytes keys_digest = 7;          // an answer with another one than the joiner computes is unknown
 }
 ```
 
 The heartbeat gets `indexed_size`: the size up to which the sender's own index covers every entry from 0. `RecordRange` gets `local_only`.
 
-A peer answers only if its own index covers [0, S), its tree has that root at S, and it has read every candidate. It answers from the probe that it has made for the envelope anyway,
-or from the block's [resolution record](#a-restart-in-5-s) if that marks the envelope as searched, so a joiner normally causes no disk read. Any other probe is charged to the requester's transfer budget, 4 KiB for each key.
+A peer answers only if its own index covers [0, S), its tree has that root at S, and it has read every candidate. It starts from the probe that it has made for the envelope anyway,
+or from the block's [resolution record](#a-restart-in-5-s) if that marks the envelope as searched, so a joiner normally causes no disk read. Both state their **searched size**: the size up to which the party's own index was searched from 0.
+**If that is below S, the peer searches the rest first.** Today's probe ends with the runs, so this is the usual case for a recent snapshot. An answer with more than 1,024 indexes travels on the `store` lane. Any other probe is charged to the requester's transfer budget, 4 KiB for each key.
 It keeps a query for an envelope that has not arrived for one grace period, at most 4,096 for each peer.
 
 The joiner asks all such peers when the envelope arrives. It asks a peer again when that peer acknowledges the envelope, and after a backoff. The tally is part of the mempool's core, so the simulation covers it.
@@ -127,10 +129,10 @@ That takes one round trip for fresh IDs, half of which overlaps the proposal, an
 
 Let M(e, S) be the matches of envelope e below S. A party is faulty if it lies or its index is wrong. At most two of an epoch are.
 
-1. **M(e, S) never changes.** The root fixes the first S entries. An entry's index key depends on its bytes and on whether the rules entry of version 5 precedes it, which is in the same prefix. The lookup keys depend on e, which its digest fixes.
+1. **M(e, S) never changes.** The root fixes the first S entries. An entry's index key depends on its bytes and on whether the rules entry of version 5 precedes it, which is in the same prefix. The lookup keys are fixed by the keys digest.
    So the time of an answer does not matter, nor does the block that later has e.
 2. **Three equal answers are M(e, S).** They come from three authenticated members of the joiner's epoch, so one is not faulty, and it has computed the set from its own complete index and the entries' bytes.
-   The answer repeats S, the root, the version and the digest, so one for another snapshot or envelope is never counted. Equality is that of the whole list. Two liars can neither add an entry nor omit one.
+   The answer repeats S, the root, the version and both digests, so one for another snapshot or envelope is never counted. Equality is that of the whole list. Two liars can neither add an entry nor omit one.
 3. **The joiner has the matches from S on.** It has appended each such entry itself, and indexed it before it became readable. The two parts are adjacent, because S is the size of its own snapshot.
 4. **So `Apply` gets the same input as at a complete party,** by induction on the blocks, and yields the same entries and refusals. The joiner still checks each signature, grant and limit, and stores each block before it cosigns.
 
@@ -142,8 +144,10 @@ Let M(e, S) be the matches of envelope e below S. A party is faulty if it lies o
 | Two peers say "none", and the others are silent | Two answers decide nothing. The joiner waits and is behind. Silence, `is_known = false` and a missing chunk are never absence. | two liars, with the honest answers delayed |
 | A peer lists an entry that does not exist or match | The joiner fetches only after three equal answers. If a fetched entry is then no match, three parties are faulty, and it stops as diverged. | three liars |
 | An envelope is in a block, but was not searched | `Apply` searches nothing for an envelope that is repeated, unauthenticated or outside its time, and one that was too early can be applied later. So "not searched" is never "no match": the peer then probes. | an envelope that is too early in one block, and a retry of an old ID in the next |
+| A peer's probe ends below S | All honest peers would omit the same entries. An answer needs a searched size of at least S. | a retry of the last entry below a snapshot that no peer has flushed |
+| S, the indexes or the rules change before `Apply` | A tally belongs to its S and its keys digest, and a probe to its indexes. Any change makes the envelope unresolved, also at an activation. | one ID in two envelopes, on either side of a second snapshot, of the switch and of an activation |
 | Joiners confirm each other | A joiner does not answer, not even from a resolution record that rests on answers. Every answer is first-hand. | three joiners with two liars: no progress and no wrong entry |
-| The epoch ends | Undecided tallies are dropped with the connections, so votes of two epochs never add up. Decided ones stay true by 1. Blocks of an ended epoch are asked of the current members. | one liar in each of two epochs, and a departed one |
+| The epoch ends | Undecided tallies are dropped with the connections, so votes of two epochs never add up. Decided ones stay true for their S by 1. Blocks of an ended epoch are asked of the current members. | one liar in each of two epochs, and a departed one |
 | Retired keys answer a party that has not seen the switch | A departed party counts in its epoch until all members hold the proof, as for snapshots. The joiner asks only under the snapshot's rule of five connected peers. At the switch it also compares its root with the proof's. | the existing forged-epoch tests, with a joiner |
 | The joiner restarts | `progress` has S before the snapshot is installed. Without a valid `progress`, S is the size of the snapshot from which it starts, and `ids-recent/` is discarded. | power loss at each write |
 
@@ -151,9 +155,10 @@ Let M(e, S) be the matches of envelope e below S. A party is faulty if it lies o
 says so. Nobody waits for ever: the backfill needs only data, from any one source.
 
 **What is given up.** Three faulty parties can make a joiner cosign a duplicate ID. They can already give a wiped party a false snapshot, but that exposure lasted seconds, and this one lasts until the index is complete.
-So a merge of the index reports two pairs with equal fingerprints, and the party stops as diverged if their entries have one index key.
+So while the backfill extends `ids/` beyond S, it looks up each entry that the party logged as a joiner, once. If an earlier entry has the same index key, the party stops as diverged.
 
-A joiner is not `complete` until it has its own index and every old record, locally or in its archive. Planned work waits for that, and a departing party keeps its archive until its successor is complete.
+A joiner is not `complete` until it has its own index and every old record, locally or in an archive that its inventory has listed. That can take days, so planned work has two gates. A restart or an upgrade needs five other parties that count, of which at most two are joiners.
+Whatever removes a copy of the data waits until all are complete, and a departing party keeps its archive until its successor is complete.
 
 ## Old entries never delay Apply
 
@@ -164,9 +169,12 @@ A joiner is not `complete` until it has its own index and every old record, loca
    A leader that has not resolved a ready envelope may still propose it by digest, as today, because every notarization has two other honest voters.
 3. Five acknowledgements mean that three honest parties hold the chunks on disk. A party that lacks them asks those that have acknowledged, with `local_only`, beside its own archive.
 4. An acknowledgement states `old_chunk_count`. If the third-highest count is positive, the envelope becomes ready only with seven acknowledgements, or after one grace period and the transfer time of that many chunks.
-   So a party with a slow bucket has fetched them from its peers before a block waits for its vote. The leader's timer starts at that moment too.
-5. An unresolved envelope counts against its submitter's quota, and expires like any other. The permits for intake, 64 reads at a time, are divided equally among the submitters.
-   An old envelope's other requests wait with it. So each party reports the old positions to the client as soon as it has searched the index. With three reports, the SDK at once sends the requests that none of them lists in a new envelope, which costs those one round trip. A retry is always safe.
+   So a party with a slow bucket has fetched them from its peers before a block waits for its vote. The waits of several envelopes add up, because they share one link. The leader's timer starts at that moment too.
+   **Voters enforce the wait,** or a faulty leader could finalize the envelope with three resolved parties, and then leave every later receipt to wait for the other two. A party votes for a block with an old envelope only once that is ready in its own view,
+   and only if the block's old envelopes have at most 2,048 old chunks by its own count, or the block has only one. Three honest voters have then sent their acknowledgements early enough for the others to fetch.
+5. An unresolved envelope counts against its submitter's quota, and expires like any other. The permits for intake, 64 reads at a time, serve the submitters in turn.
+   An old envelope's other requests wait with it. So each party reports the positions whose ID or `replaces` is old to the client as soon as it has searched the index. With three reports, the SDK at once sends the requests that none of them lists in a new envelope, which costs those one round trip. A retry is always safe.
+   The first envelope can still log such a request. So the SDK holds back a refusal from the second until the first has an outcome or has expired, and returns `unavailable` if the call ends before that.
    An earlier SDK ignores the reports. All requests of its envelope then wait for the bucket, and get `unavailable` if every bucket is down.
 
 If every bucket is down, an old envelope gets no five acknowledgements and is never proposed. Its caller gets `unavailable`, and nothing else waits. A faulty leader that proposes it gets no notarization, and is replaced, as for an envelope that it withholds.
@@ -178,7 +186,7 @@ A party whose backlog needs evicted chunks reads them from its own or a peer's a
 
 **A false hit would break rule 2,** since it occurs at one party only, and no peer holds that chunk. That is why a chunk is deleted only once its [tags](#the-index) are durable.
 
-An entry's branches are always local, so the inclusion proof of a retry needs only its chunk. A lookup also needs the message. The relay reads that with reach `Peers`, after `Apply`, and `archived` remains for a message that no source supplies.
+A joiner holds every chunk that it fetches below S, whatever its age, together with its branches. At any other party an entry's branches are local, so the inclusion proof of a retry needs only its chunk. A lookup also needs the message. The relay reads that with reach `Peers`, after `Apply`, and `archived` remains for a message that no source supplies.
 
 ## The archive
 
@@ -197,7 +205,12 @@ The client library is `minio-go/v7`, which needs one module where the AWS SDK ne
 | `NUMBER.segment` | A segment of the chain, under the name that `store archive` gave it. So an existing archive opens. |
 | `log/level-L/NUMBER.segment`, `attachments/NUMBER.segment` | The other tables. Only level 0 is ever deleted locally. |
 | `ids/KEY/NUMBER.pairs` | The index segment of the entries [NUMBER × 2^24, (NUMBER + 1) × 2^24). KEY is the first 8 bytes of the SHA-256 hash of the fingerprint key. |
+| `owner` | The header `CSTDAOWN` 1, a random archive ID (16), the cluster ID and the party. |
 | `catalog` | What this party has verified there. The store keeps a copy. |
+
+`custody store init-archive` writes `owner`, and refuses a location whose `owner` names another party or cluster. The store records the ID, and a rebuilt party adopts that of an `owner` which names it.
+The archiver reads `owner` before each upload and each deletion. If that is absent or differs, as with a changed `url`, a file system that is not mounted or a prefix that two parties share, it does neither, and the party is not complete.
+In a directory, `PutObject` syncs the file and its directory, and the read-back drops the page cache first.
 
 An object of a table is a segment file with its records in order, so a record costs two ranged reads: the slot, and then the data. The archiver does this for each sealed segment:
 
@@ -222,7 +235,7 @@ The **catalog** has the header `CSTDCATL` 1, a random nonce, and one AES-256-GCM
 
 | Field | Size |
 |---|---|
-| the fingerprint key, and the rules version of the index keys | 16 + 1 |
+| the archive ID, the fingerprint key, and the rules version of the index keys | 16 + 16 + 1 |
 | a tree size and root, and a block's height and digest, which cover everything listed | 8 + 32 + 8 + 32 |
 | for each table, the ranges of verified segments | 4 + 16 each |
 | for each index segment from 0, the digest of its table | 4 + 32 each; 763 kB at the full size |
@@ -248,7 +261,11 @@ The runs keep their format: pages of 1 KiB, and 14.7 bytes a pair with parity. W
 
 **One rule bounds the reads: a partition has at most one run without a filter.** The setting `filter_memory_mib` is the budget, by default half of the memory as today. It goes to the smallest runs first, so each partition's oldest run, its **base**, loses its filter first.
 When the runs other than the bases need more than 7/8 of the budget, the partition in which they are largest is merged into its base. A fresh lookup key then costs one read of the base, 0.01 for the next page and 0.05 for false positives.
-The second read is the reserve for a burst that outruns the merges. A UUID in another spelling is two lookup keys, and so two reads of a base.
+The second read is the reserve for a burst that outruns the merges.
+
+That bound is for one key. An upper-case UUID has two, and a cancellation up to nine. All but the canonical key can match only an entry below the activation whose ID is a UUID in another spelling.
+So the store keeps those entries in a third index, `ids-spellings/`, which never grows after it is built, has its filters before all others, and is empty in most clusters. The other keys are searched only there.
+The backfill builds it from the chunks below the activation, and its pairs have their own index segments, `ids/KEY/spellings/`. Until it is built, every key is searched in `ids/`.
 
 Each partition is merged in turn, so on average it is half full, and a budget for F pairs rewrites the bases once in 1.75 F entries. The smaller merges write each pair about 28 times.
 
@@ -269,7 +286,7 @@ Direct I/O with one `io_submit` for an envelope should take about 5 µs. Measure
 
 | Cost that grows today | Change |
 |---|---|
-| The replay looks up each ID, with up to 14 reads until the filters are loaded. | Each applied block gets a **resolution record** in the record log `resolutions/`: its height and digest, whether the party's own index was complete, a bit for each envelope that says whether it was **searched**, and the match indexes of each searched envelope that has any. The resolver writes it, for all lookup keys, whatever `Apply` has used. A replay searches only the other envelopes. It is not synced, and without it the replay searches or asks again. Records are kept as long as held chunks. |
+| The replay looks up each ID, with up to 14 reads until the filters are loaded. | Each applied block gets a **resolution record** in the record log `resolutions/`: its height and digest, its searched size, a bit for each envelope that says whether it was **searched**, and for each searched envelope its keys digest and its match indexes. The resolver writes it, for all lookup keys, whatever `Apply` has used. A replay searches only the other envelopes, and those with another keys digest. It is not synced, and without it the replay searches or asks again. Records are kept as long as held chunks. |
 | The filters load for 9 s at 8 GiB. | They load smallest first, as today. Sizes grow by a factor of five, so after 2 s a lookup reads only two runs. |
 | `/status` examined the file of every segment. | It examines up to 2,048 files, and reports the inventory's last pass for the others. |
 | After each start the inventory reads the slots of every segment, 40 a second, before the party is complete. | It saves the size, inode and modification time of each verified file, and reads only the changed ones. |
@@ -283,7 +300,8 @@ Ten million keys and snapshots by time change the same file, so version 3 serves
 
 - It has the block, the tree's edge, the height and index of the activation of version 5, the small part of the state, and the digests of **pages** of at most 256 KiB. The pages hold the public keys of the tree and the state of each key.
   They are stored and fetched by digest (`StoreRequest.snapshot_pages`), so a snapshot writes only the changed ones, and a joiner whose snapshot is dropped by its peers keeps what it has and fetches the difference to the next.
-- A snapshot is due after a block whose height is a multiple of `SnapshotBlockInterval`, or which is at least 1 s of block time and 32,768 entries after the last due one, or 262,144 entries after it. The last case is for a leader that holds block time still. The snapshot has that time and size, so all parties agree. A replay is then 100,000 entries at the peak, or 0.3 s, and at most 262,144 and one block.
+- A snapshot is due after a block whose height is a multiple of `SnapshotBlockInterval`, or which is at least 1 s of block time and 32,768 positions after the last due one, or 262,144 positions after it. A position is a request of any applied envelope, because retries add no entry, but cost a replay and hold chunks.
+  The last case is for a leader that holds block time still. The snapshot has that time and count, so all parties agree. A replay is then 100,000 positions at the peak, or 0.3 s, and at most 262,144 and one block.
 - A party retains the last four, and the last two at multiples of `SnapshotBlockInterval`, which last for 40 s or more.
 - Nothing about the index, the archive or the local retention is in a snapshot.
 
@@ -297,7 +315,7 @@ Until the first block of version 5 is durable, a party must be able to return to
 | Uploads, the catalog, reading through the archive, deleting segments of the chain, `resolutions/` | at once; the previous release ignores the new files, and `archived` is still written |
 | Segments of version 2 | with each table's first segment that begins after the activation |
 | `progress` 3 (S, and lists of missing ranges for the log and the chain), `ids-recent/` with manifest 5 (the first covered index), `MatchQuery`, `indexed_size` | with a snapshot of version 3. An older snapshot is installed as today. |
-| `held/` (a record is a chunk's number (8) and its encoding), `old_chunk_count`, rules 1 to 5 of old entries, `log/kept/`, `log/tags/`, deleting chunks | at the activation |
+| `held/` (a record is a chunk's number (8) and its encoding), `old_chunk_count`, rules 1 to 5 of old entries, `log/kept/`, `log/tags/`, `ids-spellings/`, deleting chunks | at the activation |
 | Snapshots of version 3, and their heights | after the first block of version 5 |
 
 A **segment of version 2** has the cluster ID (32) after the file header. Its checksums are seeded with the record's number plus the first 8 bytes of SHA-256(cluster ID ‖ table ID). The segment's number alone decides which version is expected, so
@@ -353,6 +371,10 @@ Another model reviewed the first version of this text. All five findings were ri
 | Nothing said what happens when held chunks are evicted, or that a submitter cannot evict those in use. | The rules for eviction, and a snapshot after 5 s. |
 | Nothing bounded `ids-recent/`. | It shares `filter_memory_mib`. |
 
+A [second review](review-ten-year-log.md) compared the text with the code. It found four schedules that log an ID twice, three that stall fresh payouts and four that lose data. The text now has its closing rule for each, and decides its open questions.
+My safety argument had treated S, the index and the lookup keys as constants, and each can change while an envelope waits. One of its figures is too high: a chunk has 16 entries and about 1.4 kB, not 22 kB, so one envelope of old retries
+needs 2.8 MB and 32,768 such positions 46 MB. Those two findings still hold, since a block can have many envelopes. The additions, such as the voters' wait and `ids-spellings/`, have had no review.
+
 ## Order of work
 
 Packages in one row are independent. Each leaves the service working.
@@ -361,7 +383,7 @@ Packages in one row are independent. Each leaves the service working.
 |---|---|---|
 | 1 | **A.** The components and the read path, with segment sizes as options | The existing storage tests pass. |
 | 2 | **B.** `filter_memory_mib`, the merge rule and the cost of a read (`idindex`). **C.** `Bucket`, the archiver and the catalog, for the chain first; this removes `store archive`. **D.** The resolver, resolution records and the mempool's resolved state. **E.** Snapshots of version 3. **F.** Segments of version 2, and the status without a visit of every segment. | B: reads for each fresh ID at three sizes. C: a real S3 server, and a bucket that is slow, absent or lies at each step. D: a replay makes no search. |
-| 3 | **G.** Two indexes with their switch (after B). **H.** `MatchQuery` and its tally, in the simulation first (after D). **I.** Held chunks, rules 1 to 5 and the SDK's split (after C and D). | Each trap above has its test. With all buckets stopped, fresh payouts keep their p99. |
+| 3 | **G.** Two indexes with their switch, and `ids-spellings/` (after B). **H.** `MatchQuery` and its tally, in the simulation first (after D). **I.** Held chunks, rules 1 to 5 and the SDK's split (after C and D). | Each trap above has its test. With all buckets stopped, fresh payouts keep their p99. |
 | 4 | **J.** The joiner: steps 1 to 5, status and runbook (after E, G and H). **K.** Index segments, tags, the restore, and deleting chunks (after C, G and I). | Two other parties are killed as soon as a wiped one has rejoined, and retries and conflicts of the oldest IDs are right. |
 | 5 | The benchmark at 10^6, 10^7 and 10^8 entries, with the index outside the page cache and the budget in proportion | Rejoin time, restart time, memory and p99 are flat. |
 
