@@ -24,8 +24,8 @@ Following a replica's log and starting the checker's observers moved out of `tes
 - **A half-upgraded party must matter.** With seven parties up, a replica beside a signer of the other version could be broken and never be asked. So two other parties fail
   between its two restarts, and every checkpoint then needs it.
 - **A snapshot sync needs a long history.** A wiped party replays blocks unless its peers have archived them. The release's own `logtool` appends 147,000 blocks and archives the
-  first segment in 4 s. That alone would test only snapshots that the release wrote, so the test then signs until the next snapshot is due. The history ends 11,000
-  requests before that point and the load supplies most of them, so that takes 2 s.
+  first segment in 4 s. That alone would test only snapshots that the release wrote, so the test then signs until the next snapshot is due. The history ends 15,000
+  requests before that point and the load supplies most of them, so that takes a few seconds.
 - **Equal bytes.** All seven snapshot files of one height are compared while one party has the release. The blocks and frames of a party of each version are compared, and
   the release's `store check` derives the published log from the new party's store. Certificates are left out, because parties store different sets of five votes.
 - **Going back follows a kill**, so the release reads a vote log and a spool that were in use. A replica repairs much by itself, so a restart that merely succeeds proves little:

@@ -65,7 +65,7 @@ var testProfile = profile{keyCount: cluster.KeyCount, roundTrip: 20 * time.Milli
 const testRate = 100
 
 // historyRequestCount leaves a few thousand requests until the next snapshot is due.
-const historyRequestCount = 22000
+const historyRequestCount = 18000
 
 // run is a cluster that starts with only the release, under the history checker.
 type run struct {
