@@ -3,7 +3,6 @@ package main
 import (
 	"os"
 	"regexp"
-	"strings"
 	"testing"
 
 	"golang.org/x/mod/modfile"
@@ -11,12 +10,12 @@ import (
 	"github.com/purlane/custody/test/assert"
 )
 
-// A later Go version compiles only the scalar arithmetic, without an error.
+// A Go version after 1.27 compiles only the scalar arithmetic, without an error.
 func TestDocumentedProductionBuildsPinTheToolchain(t *testing.T) {
 	const root = "../../"
 	module := assert.RequireValue(modfile.Parse("go.mod", assert.RequireValue(os.ReadFile(root+"go.mod")), nil))
-	if !strings.HasPrefix(module.Go.Version, "1.26.") {
-		t.Fatalf("go.mod requires Go %s, but the vector backend builds only with Go 1.26", module.Go.Version)
+	if !regexp.MustCompile(`^1\.2[67]\.`).MatchString(module.Go.Version) {
+		t.Fatalf("go.mod requires Go %s, but the vector arithmetic builds only with Go 1.26 and 1.27", module.Go.Version)
 	}
 	command := regexp.MustCompile(`(?:GOTOOLCHAIN=(\S+) )?GOEXPERIMENT=simd go (?:build|install)`)
 	for _, path := range []string{"README.md", "docs/operations.md", "docs/design/arithmetic.md"} {
@@ -29,5 +28,13 @@ func TestDocumentedProductionBuildsPinTheToolchain(t *testing.T) {
 				t.Errorf("%s has %q, expected GOTOOLCHAIN=go%s before it", path, match[0], module.Go.Version)
 			}
 		}
+	}
+}
+
+func TestReadmeDemoUsesTheVectorArithmetic(t *testing.T) {
+	readme := assert.RequireValue(os.ReadFile("../../README.md"))
+	const expected = "GOEXPERIMENT=simd go run ./cmd/custody demo"
+	if actual := regexp.MustCompile(`.*go run \S+ demo`).Find(readme); string(actual) != expected {
+		t.Errorf("README.md starts the demo with %q, expected %q", actual, expected)
 	}
 }

@@ -1,4 +1,4 @@
-//go:build !goexperiment.simd || !amd64 || go1.27
+//go:build !goexperiment.simd || !amd64 || go1.28
 
 package curve
 
@@ -7,7 +7,7 @@ import "filippo.io/edwards25519"
 const (
 	isVectorEnabled = false
 	elementPadding  = 0
-	scalarReason    = "the vector backend needs an amd64 build by Go 1.26 with GOEXPERIMENT=simd"
+	scalarReason    = "the vector backend needs an amd64 build by Go 1.26 or 1.27 with GOEXPERIMENT=simd"
 )
 
 type backend struct{ scalarBackend }

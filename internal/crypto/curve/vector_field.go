@@ -1,4 +1,4 @@
-//go:build goexperiment.simd && amd64 && !go1.27
+//go:build goexperiment.simd && amd64 && !go1.28
 
 package curve
 
@@ -145,7 +145,7 @@ func (b *backend) setSumAndDifference(x, y *element) {
 }
 
 // laneMaskShifts moves bit i of a laneMask to the sign bit of lane i.
-var laneMaskShifts = [laneCount]int64{63, 62, 61, 60, 59, 58, 57, 56}
+var laneMaskShifts = [laneCount]uint64{63, 62, 61, 60, 59, 58, 57, 56}
 
 // swapLanes uses no mask register: the compiler could fuse one with a load or a
 // store, whose memory access would then depend on mask.
@@ -157,7 +157,7 @@ func (b *backend) swapLanes(x, y *element, mask laneMask) {
 	left, right := x.asVector(), y.asVector()
 	left.termCount = max(left.termCount, right.termCount)
 	right.termCount = left.termCount
-	selected := archsimd.BroadcastInt64x8(int64(mask)).ShiftLeft(archsimd.LoadInt64x8(&laneMaskShifts)).ShiftAllRight(63)
+	selected := archsimd.BroadcastUint64x8(uint64(mask)).ShiftLeft(loadVector(&laneMaskShifts)).AsInt64x8().ShiftAllRight(63)
 	for i := range left.limbs {
 		first, second := left.limbs[i], right.limbs[i]
 		change := first.Xor(second).And(selected)

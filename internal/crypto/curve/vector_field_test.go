@@ -1,4 +1,4 @@
-//go:build goexperiment.simd && amd64 && !go1.27
+//go:build goexperiment.simd && amd64 && !go1.28
 
 package curve
 
@@ -36,7 +36,7 @@ func drawLimbs(z *element, random *rand.Rand) (values [laneCount]big.Int) {
 			limbs[lane] = min(bound, max(-bound, centers[random.IntN(centerCount)]+random.Int64N(2*maxOffset+1)-maxOffset))
 			values[lane].Add(&values[lane], new(big.Int).Lsh(big.NewInt(limbs[lane]), uint(51*i)))
 		}
-		z.asVector().limbs[i] = archsimd.LoadInt64x8(&limbs)
+		z.asVector().limbs[i] = *(*archsimd.Int64x8)(unsafe.Pointer(&limbs))
 	}
 	return values
 }
@@ -54,7 +54,7 @@ func requireElement(t *testing.T, w *workspace, x *element, getExpected func(lan
 	}
 	var limbs [laneCount]int64
 	for i := range x.asVector().limbs {
-		x.asVector().limbs[i].Store(&limbs)
+		*(*archsimd.Int64x8)(unsafe.Pointer(&limbs)) = x.asVector().limbs[i]
 		if x.asVector().termCount == 1 && (slices.Min(limbs[:]) < minReducedLimb || slices.Max(limbs[:]) > maxReducedLimb) {
 			t.Fatalf("limb %d of a reduced element is %d", i, limbs)
 		}

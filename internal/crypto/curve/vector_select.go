@@ -1,4 +1,4 @@
-//go:build goexperiment.simd && amd64 && !go1.27
+//go:build goexperiment.simd && amd64 && !go1.28
 
 package curve
 
@@ -69,7 +69,7 @@ func (b *backend) selectGeneratorMultiples(q *addendLanes, rowIndex uint, digits
 	}
 	table := getPermutedTable()
 	row := &table.rows[rowIndex]
-	magnitudes := archsimd.BroadcastUint64x8(digits.magnitudes).ShiftRight(archsimd.LoadUint64x8(&magnitudeShifts)).And(archsimd.BroadcastUint64x8(0xff))
+	magnitudes := archsimd.BroadcastUint64x8(digits.magnitudes).ShiftRight(loadVector(&magnitudeShifts)).And(archsimd.BroadcastUint64x8(0xff))
 	indexes := magnitudes.Sub(archsimd.BroadcastUint64x8(1))
 	isZero := indexes.AsInt64x8().ShiftAllRight(63).AsUint64x8()
 	isHigh := indexes.AsInt64x8().ShiftAllLeft(59).ShiftAllRight(63).AsUint64x8()
@@ -77,8 +77,8 @@ func (b *backend) selectGeneratorMultiples(q *addendLanes, rowIndex uint, digits
 		z := q[coordinate].asVector()
 		for i := range row[coordinate] {
 			word := &row[coordinate][i]
-			low := archsimd.LoadUint64x8(&word[0]).ConcatPermute(archsimd.LoadUint64x8(&word[1]), indexes)
-			high := archsimd.LoadUint64x8(&word[2]).ConcatPermute(archsimd.LoadUint64x8(&word[3]), indexes)
+			low := loadVector(&word[0]).ConcatPermute(loadVector(&word[1]), indexes)
+			high := loadVector(&word[2]).ConcatPermute(loadVector(&word[3]), indexes)
 			z.limbs[i] = selectBits(isZero, table.identity[coordinate][i], selectBits(isHigh, high, low)).AsInt64x8()
 		}
 	}

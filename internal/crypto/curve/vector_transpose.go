@@ -1,4 +1,4 @@
-//go:build goexperiment.simd && amd64 && !go1.27
+//go:build goexperiment.simd && amd64 && !go1.28
 
 package curve
 
@@ -15,6 +15,16 @@ var (
 	highPairIndexes = [laneCount]uint64{4, 5, 12, 13, 6, 7, 14, 15}
 )
 
+// loadVector and storeVector replace the functions of archsimd, whose names and
+// parameters differ between Go 1.26 and 1.27.
+func loadVector(words *[laneCount]uint64) archsimd.Uint64x8 {
+	return *(*archsimd.Uint64x8)(unsafe.Pointer(words))
+}
+
+func storeVector(words *[laneCount]uint64, vector archsimd.Uint64x8) {
+	*(*archsimd.Uint64x8)(unsafe.Pointer(words)) = vector
+}
+
 // getRow returns the four words that are 32·rowIndex bytes after the address of a
 // lane. They must be in the same allocation.
 func (a *laneAddresses) getRow(lane, rowIndex int) *archsimd.Uint64x4 {
@@ -30,7 +40,7 @@ func loadTransposed(sources *laneAddresses, rowIndex int) (w0, w1, w2, w3 archsi
 	rows57 := zero.SetLo(*sources.getRow(5, rowIndex)).SetHi(*sources.getRow(7, rowIndex))
 	lowEven, lowOdd := rows02.InterleaveLoGrouped(rows13), rows02.InterleaveHiGrouped(rows13)
 	highEven, highOdd := rows46.InterleaveLoGrouped(rows57), rows46.InterleaveHiGrouped(rows57)
-	first, second := archsimd.LoadUint64x8(&evenPairIndexes), archsimd.LoadUint64x8(&oddPairIndexes)
+	first, second := loadVector(&evenPairIndexes), loadVector(&oddPairIndexes)
 	return lowEven.ConcatPermute(highEven, first), lowOdd.ConcatPermute(highOdd, first),
 		lowEven.ConcatPermute(highEven, second), lowOdd.ConcatPermute(highOdd, second)
 }
@@ -45,6 +55,6 @@ func storeTransposed(destinations *laneAddresses, rowIndex int, w0, w1, w2, w3 a
 		*destinations.getRow(firstLane+2, rowIndex) = rows02.GetHi()
 		*destinations.getRow(firstLane+3, rowIndex) = rows13.GetHi()
 	}
-	storeFourLanes(0, archsimd.LoadUint64x8(&lowPairIndexes))
-	storeFourLanes(4, archsimd.LoadUint64x8(&highPairIndexes))
+	storeFourLanes(0, loadVector(&lowPairIndexes))
+	storeFourLanes(4, loadVector(&highPairIndexes))
 }

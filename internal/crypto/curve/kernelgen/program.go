@@ -90,7 +90,7 @@ func (p *program) newInteger(name string, low, high *big.Rat) integer {
 // broadcast, and all that depends on it, after the other instructions.
 func (p *program) loadConstant(name, laneType, value string) string {
 	p.constants[name] = fmt.Sprintf("[laneCount]%s{%s}", strings.ToLower(laneType), strings.Repeat(value+", ", 8))
-	return p.emitCall("archsimd", "Load"+laneType+"x8", "&"+name)
+	return p.emitExpression(fmt.Sprintf("*(*archsimd.%sx8)(unsafe.Pointer(&%s))", laneType, name))
 }
 
 func (p *program) emitConstant(value int64) integer {
