@@ -2,6 +2,7 @@
 
 A model that had not written [the design](ten-year-log.md) reviewed it on paper, against the code of `state` and `storage` that exists. It is the second such review, and no person has made one.
 Nothing here was run, because the reviewed parts are not built. The figures are calculated from those of the design.
+The first version of this review took a chunk for 256 entries instead of 16. The design's author noticed that, and schedules 5 and 6 have the corrected figures.
 
 The four steps of the safety argument hold. But the argument speaks of one S, one index and one definition of the lookup keys, and each of the three can change between an envelope's arrival and its `Apply`.
 
@@ -26,8 +27,8 @@ The four steps of the safety argument hold. But the argument speaks of one S, on
 
 | | Schedule | Rule that closes it |
 |--:|---|---|
-| 5 | **A faulty leader ignores rule 4.** Only the leader waits for the slow parties. Three honest parties have resolved an envelope of 2,048 scattered retries, and finalize it with the two faulty ones, which then withhold their cosignatures. Every later receipt waits until the other two have fetched 2,048 chunks of 22 kB. That is 45 MB, or 3.6 s at 100 Mbit/s, for each such envelope in the block. The IDs are public, so any submitter can name them. | Voters enforce the wait too. A block has a limit of old chunks, and the waits of several envelopes add up, because they share one link. |
-| 6 | **Retries add no entries, so no snapshot is due** for 4,096 blocks, and no held chunk of those blocks may be evicted. One such envelope in 2 s, beside the heartbeats, pins about 60 GB in 45 minutes, against a limit of 1 GiB. The replay grows in the same way. | A snapshot is due by the number of applied positions, not of entries. |
+| 5 | **A faulty leader ignores rule 4.** Only the leader waits for the slow parties. Three honest parties have resolved an envelope of 2,048 scattered retries, and finalize it with the two faulty ones, which then withhold their cosignatures. Every later receipt waits until the other two have fetched 2,048 chunks of 1.4 kB. That is 2.8 MB, or 0.23 s at 100 Mbit/s, for each such envelope, and a block can have many. The IDs are public, so any submitter can name them. | Voters enforce the wait too. A block has a limit of old chunks, and the waits of several envelopes add up, because they share one link. |
+| 6 | **Retries add no entries, so no snapshot is due** for 4,096 blocks, and no held chunk of those blocks may be evicted. One such envelope in 2 s, beside the heartbeats, pins about 3.8 GB in 45 minutes, against a limit of 1 GiB. The replay grows in the same way. | A snapshot is due by the number of applied positions, not of entries. |
 | 7 | **A rebuilt party searches its index before it has the tags.** Each false hit, 156,000 a day, then makes a fresh envelope wait for the bucket at that party alone. | E counts only entries whose tags, or chunks, and branches are local. |
 
 A joiner also lacks the young chunks and the branches below S. So it holds every fetched chunk with its branches, whatever its age, although the design says that branches are always local.
