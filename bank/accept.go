@@ -229,6 +229,7 @@ func (a *acceptance) inspectLine(line *receiptfile.Line) inspection {
 	if result.payout, result.Reason = parseLoggedPayout(&line.Receipt); result.Reason != nil {
 		return result
 	}
+	result.payout.record = line.Receipt.BuildRecord()
 	result.familyReason, result.err = a.checkLineFamily(result.payout, line.Receipt.Replaced)
 	result.Reason = a.rules.checkPayout(result.payout, &line.Receipt, a.ledger.getTime())
 	if result.Reason == nil && result.familyReason == nil {
@@ -279,7 +280,7 @@ func (a *acceptance) decideLine(line *receiptfile.Line, result *inspection) erro
 		if err := a.search.addFamily(result.payout.getFirstID(), &line.Receipt); err != nil {
 			return err
 		}
-		if err := a.batch.writeLine(line.Receipt.Message); err != nil {
+		if err := a.batch.writeLine(result.payout.record); err != nil {
 			return err
 		}
 		a.addToBatch(result.key, result.RequestID)

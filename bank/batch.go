@@ -31,13 +31,13 @@ const (
 	importName         = "imported-ids"
 
 	fileBufferSize = 1 << 20
-	// maxLineSize exceeds the size of a message and its line feed.
+	// maxLineSize exceeds the size of a record and its line feed.
 	maxLineSize = protocol.MaxMessageSize + 2
 	// recheckedSize bounds the bytes of taken batches that a run hashes again.
 	recheckedSize = 64 << 20
 )
 
-// Batch is a file with one payout message a line.
+// Batch is a file with one payout record a line: see receipt.ParseRecord.
 type Batch struct {
 	Number      int
 	Path        string
@@ -279,7 +279,7 @@ func (l *Ledger) readRequestID(at location) (string, error) {
 		return "", err
 	}
 	// The ID is intact if the index has it at this location.
-	payout, _ := receipt.ParsePayout(line)
+	payout, _ := receipt.ParseRecord(line)
 	indexed, _, err := l.index.findLocation(computeKey(keyPayment, payout.RequestID))
 	if err == nil && indexed != at {
 		err = newDamagedError("%s is altered at offset %d", l.getBatchPath(at.getBatch()), at.getOffset())
@@ -298,7 +298,7 @@ func (l *Ledger) updateIndex() error {
 			if ordinal == 0 {
 				return l.indexImportedLine(line, offset, addEntry)
 			}
-			payout, err := receipt.ParsePayout(line)
+			payout, err := receipt.ParseRecord(line)
 			if err != nil {
 				return newDamagedError("%s at offset %d: %w", path, offset, err)
 			}

@@ -21,8 +21,9 @@ import (
 )
 
 const (
-	ownBank, otherBank = "BANKDEFF", "BANKGB2L"
-	ownKeys            = "key-{0..2}\n"
+	ownBank, otherBank       = "BANKDEFF", "BANKGB2L"
+	ownKeys                  = "key-{0..2}\n"
+	ownAccount, otherAccount = "DE02120300000000202051", "DE02500105170137075030"
 )
 
 var (
@@ -80,7 +81,26 @@ func (s *service) signAs(submitterID, requestID string, edits ...payoutEdit) *re
 	for _, edit := range edits {
 		edit(&payout)
 	}
-	return s.signMessage(submitterID, requestID, payout.KeyID, assert.RequireValue(payout.BuildMessage()))
+	var instruction, salt []byte
+	if payout.Scheme != "" {
+		instruction, salt = assert.RequireValue(payout.BuildInstruction()), make([]byte, receipt.SaltSize)
+		payout.BlindingID, payout.InstructionHash = "00000000", receipt.HashInstruction(salt, instruction)
+	}
+	signed := s.signMessage(submitterID, requestID, payout.KeyID, assert.RequireValue(payout.BuildMessage()))
+	signed.Instruction, signed.InstructionSalt = instruction, salt
+	return signed
+}
+
+// setDebtor gives a payout version 4.
+func setDebtor(debtorAccount string) payoutEdit {
+	return func(p *receipt.Payout) { p.Scheme, p.DebtorName, p.DebtorAccount = "sepa", "Purlane", debtorAccount }
+}
+
+// lookUpReceipt returns signed as a party supplies it.
+func lookUpReceipt(signed *receipt.Receipt) *receipt.Receipt {
+	found := *signed
+	found.Instruction, found.InstructionSalt, found.Replaced = nil, nil, nil
+	return &found
 }
 
 func (s *service) signPayout(requestID string, edits ...payoutEdit) *receipt.Receipt {
@@ -286,7 +306,7 @@ func (b *testBank) listPayouts() (payouts []receipt.Payout) {
 	slices.SortFunc(paths, func(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) })
 	for _, path := range paths {
 		for line := range bytes.Lines(assert.RequireValue(os.ReadFile(path))) {
-			payouts = append(payouts, assert.RequireValue(receipt.ParsePayout(bytes.TrimSuffix(line, []byte("\n")))))
+			payouts = append(payouts, assert.RequireValue(receipt.ParseRecord(bytes.TrimSuffix(line, []byte("\n")))))
 		}
 	}
 	return payouts

@@ -171,7 +171,7 @@ func parseImportedMessage(line []byte) (payout receipt.Payout, isMessage bool) {
 	if len(line) <= protocol.MaxRequestIDSize {
 		return payout, false
 	}
-	payout, err := receipt.ParsePayout(line)
+	payout, err := receipt.ParseRecord(line)
 	return payout, err == nil
 }
 
@@ -193,7 +193,7 @@ func (w *importer) copyBookedLines(input io.Reader) error {
 		if string(line) == noBookedLines {
 			return nil
 		}
-		payout, err := receipt.ParsePayout(line)
+		payout, err := receipt.ParseRecord(line)
 		if err != nil {
 			return fmt.Errorf("line %d is not a payout message as a batch file has it: %w", lineNumber, err)
 		}
@@ -210,7 +210,7 @@ func (w *importer) copyRequestIDs(input io.Reader, hasVerbatimIDs bool) error {
 	copyLine := func(line []byte) error {
 		idErr := protocol.ValidateRequestID(line)
 		if bytes.HasPrefix(line, []byte(`{"`)) && (idErr != nil || !hasVerbatimIDs) {
-			payout, err := receipt.ParsePayout(line)
+			payout, err := receipt.ParseRecord(line)
 			if err != nil {
 				return fmt.Errorf("%w; %s", err, verbatimHint)
 			}

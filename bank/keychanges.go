@@ -86,7 +86,7 @@ func (l *Ledger) checkLostPeriods(lost map[string][]period) error {
 			continue
 		}
 		err := batch.scanFile(l.getBatchPath(ordinal), func(line []byte, _ int64) error {
-			payout, _ := receipt.ParsePayout(line) // The hash shows any damage.
+			payout, _ := receipt.ParseRecord(line) // The hash shows any damage.
 			if lost[payout.KeyID] == nil || !mayRelyOnSolePeriod(&payout) {
 				return nil
 			}

@@ -1,6 +1,7 @@
 package bank
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -9,8 +10,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/purlane/custody/internal/account"
 	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/scheme"
 	"github.com/purlane/custody/internal/verify/receiptfile"
+	"github.com/purlane/custody/receipt"
 )
 
 // maxListedKeys bounds the memory of a key list. A key counts once for each of its lines.
@@ -28,7 +32,11 @@ type KeyList struct {
 	text string
 	// solePeriods has an element for every key, which may be nil.
 	solePeriods map[string][]period
+	debits      map[debit]bool
 }
+
+// debit is a key with an account that its version 4 payouts may name as the debtor's.
+type debit struct{ keyID, account string }
 
 // period includes from and excludes until, which is zero for no end.
 type period struct{ from, until time.Time }
@@ -43,13 +51,13 @@ func (p period) endsWithin(other period) bool {
 
 // ParseKeyList reads lines of the form
 //
-//	KEYS [sole FROM [UNTIL]]
+//	KEYS [sole FROM [UNTIL]] [debits ACCOUNT]
 //
 // KEYS is a key ID or a range such as key-{0..99}. With sole, no other bank pays for
-// these keys from the RFC 3339 time FROM up to, but not including, UNTIL. A key may
-// have several lines, and # starts a comment.
+// these keys from the RFC 3339 time FROM up to, but not including, UNTIL. With debits,
+// their version 4 payouts may debit ACCOUNT. A key may have several lines, and # starts a comment.
 func ParseKeyList(input io.Reader) (*KeyList, error) {
-	list := &KeyList{solePeriods: map[string][]period{}}
+	list := &KeyList{solePeriods: map[string][]period{}, debits: map[debit]bool{}}
 	var text strings.Builder
 	listedCount := 0
 	err := receiptfile.ScanLines(input, func(lineNumber int, line []byte) error {
@@ -58,8 +66,9 @@ func ParseKeyList(input io.Reader) (*KeyList, error) {
 		if len(words) == 0 {
 			return nil
 		}
-		keyIDs, periods, err := parseKeyLine(words)
-		if err != nil {
+		keyWords, debitedAccount, debitErr := cutDebitedAccount(words)
+		keyIDs, periods, err := parseKeyLine(keyWords)
+		if err := cmp.Or(debitErr, err); err != nil {
 			return fmt.Errorf("line %d: %w", lineNumber, err)
 		}
 		listedCount += len(keyIDs)
@@ -69,6 +78,9 @@ func ParseKeyList(input io.Reader) (*KeyList, error) {
 		for _, keyID := range keyIDs {
 			if err := list.addKey(keyID, periods); err != nil {
 				return fmt.Errorf("line %d: %w", lineNumber, err)
+			}
+			if debitedAccount != "" {
+				list.debits[debit{keyID, debitedAccount}] = true
 			}
 		}
 		text.WriteString(strings.Join(words, " ") + "\n")
@@ -100,13 +112,29 @@ func (l *KeyList) addKey(keyID string, periods []period) error {
 	return nil
 }
 
+// cutDebitedAccount removes the end of a line from the word debits on. Only an IBAN may have spaces,
+// so that a second account or a misplaced sole period is not taken for a part of the first.
+func cutDebitedAccount(words []string) (keyWords []string, debitedAccount string, err error) {
+	index := 1 + slices.IndexFunc(words[1:], func(word string) bool { return strings.EqualFold(word, "debits") })
+	if index == 0 {
+		return words, "", nil
+	}
+	debitedAccount = scheme.NormalizeAccount(strings.Join(words[index+1:], " "))
+	if err = account.Check(debitedAccount, receipt.Currency{}); err != nil {
+		err = fmt.Errorf("the account after debits: %w", err)
+	} else if strings.ContainsAny(debitedAccount, " ,;") {
+		err = fmt.Errorf("debits is followed by %.80q, expected one account at the end of the line; give each account its own line", debitedAccount)
+	}
+	return words[:index], debitedAccount, err
+}
+
 // parseKeyLine returns at most one period.
 func parseKeyLine(words []string) (keyIDs []string, periods []period, err error) {
 	if keyIDs, err = governance.ExpandKeyPatterns(words[:1]); err != nil || len(words) == 1 {
 		return keyIDs, nil, err
 	}
 	if len(words) < 3 || len(words) > 4 || !strings.EqualFold(words[1], "sole") {
-		return nil, nil, fmt.Errorf("%.200q does not have the form KEYS [sole FROM [UNTIL]], with one key ID or range", strings.Join(words, " "))
+		return nil, nil, fmt.Errorf("%.200q does not have the form KEYS [sole FROM [UNTIL]] [debits ACCOUNT], with one key ID or range", strings.Join(words, " "))
 	}
 	var times [2]time.Time
 	for i, word := range words[2:] {
@@ -126,6 +154,10 @@ func (l *KeyList) CountKeys() int { return len(l.solePeriods) }
 func (l *KeyList) hasKey(keyID string) bool {
 	_, isListed := l.solePeriods[keyID]
 	return isListed
+}
+
+func (l *KeyList) mayDebit(keyID, debtorAccount string) bool {
+	return l.debits[debit{keyID, debtorAccount}]
 }
 
 func (l *KeyList) isSoleAt(keyID string, loggedAt time.Time) bool {

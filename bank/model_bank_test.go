@@ -91,7 +91,7 @@ func (b *modelBank) bookBatches(batches []Batch) {
 		}
 		text := assert.RequireValue(os.ReadFile(batch.Path))
 		for line := range bytes.Lines(text) {
-			b.bookPayout(assert.RequireValue(receipt.ParsePayout(bytes.TrimSpace(line))))
+			b.bookPayout(assert.RequireValue(receipt.ParseRecord(bytes.TrimSpace(line))))
 		}
 		b.lastBatch, b.historyHash, b.bookedLines = batch.Number, b.getHistoryHash(batch.Number), append(b.bookedLines, text...)
 	}

@@ -17,7 +17,10 @@ import (
 
 var modelSeedCount = flag.Int("model-seeds", 8, "number of histories that TestModel checks")
 
-const movingKey = "key-0"
+const (
+	movingKey = "key-0"
+	modelKeys = "key-{0..2} debits " + ownAccount + "\n"
+)
 
 // obligation is one payment that the platform owes. Its payouts have its number as reference.
 type obligation struct {
@@ -61,7 +64,7 @@ func (m *model) getNextID() string { return fmt.Sprint("p", len(m.receipts)) }
 
 func (m *model) writeKeyLists() {
 	for i, b := range m.banks {
-		text := ownKeys + m.keyLists[i]
+		text := modelKeys + m.keyLists[i]
 		if i == m.soleBank {
 			text += movingKey + " sole " + m.soleFrom.Format(time.RFC3339)
 		}
@@ -78,7 +81,8 @@ func (m *model) moveKey() {
 	m.writeKeyLists()
 }
 
-// signPayout logs a payout of owner, or of the thief if that is nil.
+// signPayout logs a payout of owner, or of the thief if that is nil. Half of those that name a bank
+// have version 4, and the thief sometimes debits an account that is not the key's.
 func (m *model) signPayout(owner *obligation, first *receipt.Receipt, edits ...payoutEdit) *receipt.Receipt {
 	signed := m.signAs(m.submitterID, m.getNextID(), append(edits, func(p *receipt.Payout) {
 		if owner != nil {
@@ -87,10 +91,15 @@ func (m *model) signPayout(owner *obligation, first *receipt.Receipt, edits ...p
 		if first != nil {
 			p.Replaces, p.KeyID = first.RequestID, first.KeyID
 		}
+		if p.ExecutingBank != "" && m.random.IntN(2) == 0 {
+			setDebtor(ownAccount)(p)
+			if owner == nil && m.random.IntN(2) == 0 {
+				p.DebtorAccount = otherAccount
+			}
+		}
 	})...)
 	if first != nil {
-		signed.Replaced = new(*first)
-		signed.Replaced.Replaced = nil
+		signed.Replaced = lookUpReceipt(first)
 	}
 	m.receipts, m.ownerByID[signed.RequestID] = append(m.receipts, signed), owner
 	return signed
@@ -104,7 +113,16 @@ func (m *model) drawBankName() payoutEdit {
 	return setBank([]string{"", m.names[0], m.names[1]}[m.random.IntN(3)])
 }
 
-func (m *model) drawReceipt() *receipt.Receipt { return m.receipts[m.random.IntN(len(m.receipts))] }
+// drawReceipt sometimes has only what a lookup returns, as after a lost receipt.
+func (m *model) drawReceipt() *receipt.Receipt {
+	signed := m.receipts[m.random.IntN(len(m.receipts))]
+	if signed.Instruction == nil || m.random.IntN(3) > 0 {
+		return signed
+	}
+	found := lookUpReceipt(signed)
+	found.Replaced = signed.Replaced
+	return found
+}
 
 func (m *model) addObligation(bank int) *obligation {
 	owner := &obligation{reference: fmt.Sprint(len(m.obligations)), bank: bank}
@@ -163,6 +181,8 @@ func (m *model) bookPayout(bank int, payout *receipt.Payout) {
 		m.t.Fatalf("%s is paid twice", id)
 	case m.isVoid[id] || payout.CheckDate(m.now) != nil:
 		m.t.Fatalf("%s is paid although it is void or expired", id)
+	case payout.Account == "" || payout.Scheme != "" && payout.DebtorAccount != ownAccount:
+		m.t.Fatalf("%s is paid to %q from %q, expected an instruction with the key's account", id, payout.Account, payout.DebtorAccount)
 	case owner == nil:
 		m.counts["payments to the thief before the void"]++
 	case owner.heldID != "":
@@ -171,7 +191,7 @@ func (m *model) bookPayout(bank int, payout *receipt.Payout) {
 		m.t.Fatalf("%s is paid by bank %d, expected bank %d", id, bank, owner.bank)
 	default:
 		owner.heldID = id
-		m.counts[fmt.Sprint("payments with replaces: ", payout.Replaces != "")]++
+		m.counts[fmt.Sprint("payments with replaces: ", payout.Replaces != "", ", with a scheme: ", payout.Scheme != "")]++
 	}
 	m.isBooked[id], m.bookedIDs[bank] = true, append(m.bookedIDs[bank], id)
 }
@@ -179,7 +199,7 @@ func (m *model) bookPayout(bank int, payout *receipt.Payout) {
 // createModelBank imports one paid payout by its ID, one by a changed ID, and a replacement each by its message and by its ID.
 func (m *model) createModelBank(bank int) *modelBank {
 	b := &modelBank{
-		testBank: &testBank{m.service, m.t, filepath.Join(m.t.TempDir(), "ledger")}, name: m.names[bank], keysText: ownKeys, returnSizes: map[string]uint64{},
+		testBank: &testBank{m.service, m.t, filepath.Join(m.t.TempDir(), "ledger")}, name: m.names[bank], keysText: modelKeys, returnSizes: map[string]uint64{},
 		bookPayout: func(payout receipt.Payout) { m.bookPayout(bank, &payout) }, isSuccessorByDirectory: map[string]bool{},
 	}
 	for kind := range 4 {
@@ -194,7 +214,7 @@ func (m *model) createModelBank(bank int) *modelBank {
 		if line != string(paid.Message) {
 			b.bareIDReceipts = append(b.bareIDReceipts, paid)
 		}
-		b.bookPayout(assert.RequireValue(receipt.ParsePayout(paid.Message)))
+		b.bookPayout(assert.RequireValue(receipt.ParseRecord(paid.BuildRecord())))
 	}
 	b.variantID, b.bareReplacement = b.bareIDReceipts[1].RequestID, b.bareIDReceipts[2]
 	b.createFirstOrSuccessor()
@@ -251,8 +271,8 @@ func (m *model) misdirectPayout() {
 	wrongKey := "wrong-" + owner.reference
 	misdirected := m.signPayout(owner, nil, setBank(m.names[m.random.IntN(2)]), setKey(wrongKey))
 	for i, b := range m.banks {
-		b.refusePayouts(misdirected)
-		b.refused, m.keyLists[i] = append(b.refused, misdirected), m.keyLists[i]+wrongKey+"\n"
+		b.refusePayouts(lookUpReceipt(misdirected))
+		b.refused, m.keyLists[i] = append(b.refused, misdirected), m.keyLists[i]+wrongKey+" debits "+ownAccount+"\n"
 	}
 	m.counts["refusals"]++
 	owner.first = m.signPayout(owner, nil, setBank(m.names[owner.bank]))
@@ -360,7 +380,7 @@ func TestModel(t *testing.T) {
 		})
 	}
 	t.Log(counts)
-	if len(counts) != 8 {
-		t.Errorf("counts are %v, expected each of 8 kinds of event", counts)
+	if len(counts) != 10 {
+		t.Errorf("counts are %v, expected each of 10 kinds of event", counts)
 	}
 }

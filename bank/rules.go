@@ -11,6 +11,7 @@ import (
 
 	"github.com/purlane/custody/internal/account"
 	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/scheme"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -21,10 +22,12 @@ type loggedPayout struct {
 	index uint64
 	// firstLogTime is that of the family's first payout, or zero if the line lacks its receipt.
 	firstLogTime time.Time
+	// record is the payout's line of a batch. Only Accept sets it.
+	record []byte
 }
 
 func parseLoggedPayout(signed *receipt.Receipt) (*loggedPayout, error) {
-	payout, err := receipt.ParsePayout(signed.Message)
+	payout, err := signed.ParsePayout()
 	if err != nil {
 		return nil, err
 	}
@@ -84,18 +87,34 @@ func isBidiControl(character rune) bool {
 	return character > unicode.MaxASCII && unicode.Is(unicode.Bidi_Control, character)
 }
 
-// checkExecutable returns the reason why the bank cannot pay payout, whose message is given.
-func (r *rules) checkExecutable(payout *receipt.Payout, message []byte) error {
+// checkExecutable returns the reason why the bank cannot pay payout, whose record is given.
+func (r *rules) checkExecutable(payout *receipt.Payout, record []byte) error {
 	switch {
+	case payout.LacksInstruction():
+		return receipt.ErrNoInstruction
 	case payout.Account == "":
 		return errors.New("payout has no account")
 	case !isPayableCurrency(payout.Amount.Currency):
 		return fmt.Errorf("currency %s is not a current ISO 4217 code", payout.Amount.Currency)
-	case strings.ContainsFunc(string(message), isBidiControl):
+	case strings.ContainsFunc(string(record), isBidiControl):
 		return errors.New("payout has a bidirectional control character, which can display its text in another order")
+	case payout.Scheme != "":
+		return r.checkInstruction(payout)
 	}
 	if err := account.Check(payout.Account, payout.Amount.Currency); err != nil && !slices.Contains(r.correctAccounts, payout.Account) {
 		return fmt.Errorf("account %w; if it is correct as it is, the bank can pass it to --accept-account", err)
+	}
+	return nil
+}
+
+// checkInstruction binds the key to the debtor's account, which no party has seen. It checks the
+// scheme again, since the holder of a submitter key needs no gateway.
+func (r *rules) checkInstruction(payout *receipt.Payout) error {
+	if !r.keys.mayDebit(payout.KeyID, payout.DebtorAccount) {
+		return fmt.Errorf("no line of key %q in this bank's key list ends with debits %.64q", payout.KeyID, payout.DebtorAccount)
+	}
+	if err := scheme.Check(payout); err != nil {
+		return fmt.Errorf("instruction cannot be executed: %w", err)
 	}
 	return nil
 }
@@ -111,7 +130,7 @@ func (r *rules) checkPayout(payout *loggedPayout, signed *receipt.Receipt, now t
 	if err := payout.CheckDate(now); err != nil {
 		return err
 	}
-	if err := r.checkExecutable(&payout.Payout, signed.Message); err != nil {
+	if err := r.checkExecutable(&payout.Payout, payout.record); err != nil {
 		return err
 	}
 	switch {

@@ -55,7 +55,7 @@ func (l *Ledger) readSpelling(at location, canonical string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	payout, _ := receipt.ParsePayout(line) // A line of the import can be an ID.
+	payout, _ := receipt.ParseRecord(line) // A line of the import can be an ID.
 	for _, candidate := range []string{string(line), payout.RequestID, payout.Replaces} {
 		if candidate != canonical && receipt.CanonicalizeRequestID(candidate) == canonical {
 			return candidate, nil

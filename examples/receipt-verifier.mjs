@@ -144,7 +144,13 @@ const payoutTypeSyntax = new RegExp(
   String.raw`${buildLenientPattern("type")}(?:[:=>]*["']["':=>]*|["':=>]*(?=[/#]|\\[^"]).*)${buildLenientPattern("custody/payout/")}`, "i");
 
 const optionalMembers = ["account", "executing_bank", "pay_by", "replaces"];
-const payoutMembers = [...optionalMembers, "amount", "beneficiary", "currency", "key_id", "reference", "request_id", "type"].sort();
+const payoutMembers = ["amount", "beneficiary", "currency", "key_id", "reference", "request_id", "type"];
+const privateMembers = ["amount", "blinding_id", "currency", "executing_bank", "instruction_hash", "key_id", "request_id", "type"];
+const instructionMembers = ["account", "beneficiary", "debtor_account", "debtor_name", "reference", "scheme"];
+const addressParts = ["address_line_1", "address_line_2", "building_number", "country", "postal_code", "region", "street", "town"];
+const optionalInstructionMembers = ["bank_code", "bic", "category_purpose", "charge_bearer", "clearing_system", "creditor_reference", "creditor_reference_type",
+  "end_to_end_id", "execution_date", "local_instrument", "purpose", "service_level", "beneficiary_ultimate_name", "debtor_ultimate_name",
+  ...addressParts.flatMap((part) => [`beneficiary_${part}`, `debtor_${part}`])];
 
 // The table is part of the message format, and does not follow changes of ISO 4217.
 function getDecimals(currency) {
@@ -162,20 +168,29 @@ function checkAccount(account) {
   check(number % 97n === 1n && !/^..(00|01|99)/.test(iban), "payout has an IBAN with wrong check digits");
 }
 
+// Returns the members of a canonical JSON object of strings.
+function parseMembers(bytes, subject, requiredNames, optionalNames) {
+  const text = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(bytes);
+  const members = JSON.parse(text);
+  check(JSON.stringify(members, [...requiredNames, ...optionalNames].sort()) === text, `${subject} is not canonical`);
+  for (const name of [...requiredNames, ...optionalNames.filter((name) => members[name] !== undefined)]) {
+    const value = members[name];
+    check(typeof value === "string" && (value !== "" || name === "reference"), `${subject} has no ${name}`);
+    check(!/[\0-\x08\x0b-\x1f\x7f-\x9f\ufffd\p{Surrogate}]|^\p{White_Space}|\p{White_Space}$/u.test(value), `${subject}'s ${name} is not canonical text`);
+  }
+  return members;
+}
+
 // Returns the members of a canonical payout message, or null for an opaque message.
 function parsePayout(message) {
-  if (!payoutTypeSyntax.test(decodeLatin1(message).replace(/[^!-~]/g, ""))) return null;
-  const text = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(message);
-  const payout = JSON.parse(text);
-  check(JSON.stringify(payout, payoutMembers) === text, "payout message is not canonical");
-  for (const name of payoutMembers.filter((name) => payout[name] !== undefined || !optionalMembers.includes(name))) {
-    const value = payout[name];
-    check(typeof value === "string" && (value !== "" || name === "reference"), `payout has no ${name}`);
-    check(!/[\0-\x08\x0b-\x1f\x7f-\x9f\ufffd\p{Surrogate}]|^\p{White_Space}|\p{White_Space}$/u.test(value), `payout's ${name} is not canonical text`);
-  }
-  const version = "replaces" in payout ? 3 : optionalMembers.some((name) => name in payout) ? 2 : 1;
+  const text = decodeLatin1(message);
+  if (!payoutTypeSyntax.test(text.replace(/[^!-~]/g, ""))) return null;
+  const isPrivate = text.endsWith('"type":"custody/payout/v4"}');
+  const payout = parseMembers(message, "payout message", ...(isPrivate ? [privateMembers, ["pay_by", "replaces"]] : [payoutMembers, optionalMembers]));
+  const version = isPrivate ? 4 : "replaces" in payout ? 3 : optionalMembers.some((name) => name in payout) ? 2 : 1;
   check(payout.type === `custody/payout/v${version}`, "payout has a wrong type");
-  check(version < 3 || (/^[ -~]{1,128}$/.test(payout.replaces) && payout.replaces !== payout.request_id), "payout replaces an invalid request ID or itself");
+  check(!isPrivate || (/^[\da-f]{8}$/.test(payout.blinding_id) && decodeBase64(payout.instruction_hash).length === 32), "payout has an invalid blinding_id or instruction_hash");
+  check(!payout.replaces || (/^[ -~]{1,128}$/.test(payout.replaces) && payout.replaces !== payout.request_id), "payout replaces an invalid request ID or itself");
   check(/^[A-Z]{3}$/.test(payout.currency), "payout has an invalid currency");
   const [, integer, fraction = ""] = payout.amount.match(/^(0|[1-9]\d*)(?:\.(\d+))?$/) ?? [];
   check(integer && fraction.length === getDecimals(payout.currency) && /^0*[1-9]\d{0,17}$/.test(integer + fraction), "payout has an invalid amount");
@@ -183,6 +198,21 @@ function parsePayout(message) {
   checkAccount(payout.account ?? "");
   return payout;
 }
+
+const maxInstructionSize = 8192;
+
+// Returns the record of a version 4 payout: its message, with the instruction's members in place of the hash and the blinding ID.
+async function openInstruction(payout, fields) {
+  const [instruction, salt] = [fields.instruction, fields.instruction_salt].map(decodeBase64);
+  check(payout?.instruction_hash, "receipt has an instruction, but its message has no instruction_hash");
+  check(instruction.length <= maxInstructionSize && salt.length === 16 && areEqual(await computeHash(salt, instruction), decodeBase64(payout.instruction_hash)),
+    "instruction does not match the message's instruction_hash");
+  const members = Object.entries({ ...payout, ...parseMembers(instruction, "instruction", instructionMembers, optionalInstructionMembers) });
+  return Object.fromEntries(members.filter(([name]) => name !== "blinding_id" && name !== "instruction_hash").sort(([left], [right]) => (left < right ? -1 : 1)));
+}
+
+// Is true for a version 4 payout whose receipt has only the hash of its instruction, as that of a lookup has.
+export const lacksInstruction = (payout) => "instruction_hash" in payout;
 
 // Is JSON.parse, but refuses a repeated name, which would show one value to this parser and another to the next.
 export function parseStrictJSON(text) {
@@ -212,11 +242,12 @@ export async function verifyLine(policy, line) {
   return verified;
 }
 
-// Returns the payout of a result of verifyLine. It throws for any other line, and for a
-// replacement, since the payout that it replaces may be paid.
+// Returns the payout of a result of verifyLine. It throws for any other line, for a receipt
+// without its instruction, and for a replacement, since the payout that it replaces may be paid.
 export function getPayout({ kind, payout }) {
   check(payout, `${kind} is not of a payout`);
   check(!payout.replaces, "payout replaces another one that may be paid; only `custody bank accept` can decide it");
+  check(!lacksInstruction(payout), "receipt lacks the instruction of its payout; sending the payout again returns the whole receipt");
   return payout;
 }
 
@@ -239,7 +270,8 @@ async function verifyFields(policy, fields) {
   check(Object.values(fields).every((value) => typeof value === "string"), "expected an object of strings");
   const names = Object.keys(fields).sort().join();
   const isCancellation = names === "entry,proof,request_id";
-  check(isCancellation || names === "entry,key_id,message,proof,request_id,salt,signature", "expected the fields of a receipt or a cancellation");
+  const hasInstruction = names === "entry,instruction,instruction_salt,key_id,message,proof,request_id,salt,signature";
+  check(isCancellation || hasInstruction || names === "entry,key_id,message,proof,request_id,salt,signature", "expected the fields of a receipt or a cancellation");
   const entry = decodeBase64(fields.entry);
   const logged = { ...await verifyProof(policy, entry, fields.proof), ...(isCancellation ? parseEntry(entry, 6, 9) : parseEntry(entry, 1, 81)) };
   check(logged.requestID === fields.request_id, "request_id differs from the entry's");
@@ -251,5 +283,5 @@ async function verifyFields(policy, fields) {
   check(await verifySignature(entry.subarray(17, 49), message, signature), "signature is invalid");
   const payout = parsePayout(message);
   check(!payout || (payout.request_id === logged.requestID && payout.key_id === logged.keyID), "payout names another request_id or key_id than its entry");
-  return { kind: "receipt", ...logged, payout };
+  return { kind: "receipt", ...logged, payout: hasInstruction ? await openInstruction(payout, fields) : payout };
 }

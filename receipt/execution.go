@@ -35,13 +35,25 @@ func (p *Payout) CheckDate(now time.Time) error {
 	return nil
 }
 
-// CheckExecution returns an error unless the payout names bank, is not past its
-// PayBy date at now, and replaces nothing. That is not sufficient for paying:
-// package bank also checks the key, the voids and the earlier payments.
-func (p *Payout) CheckExecution(bank string, now time.Time) error {
+// CheckWithoutLedger returns ErrNeedsLedger for a replacement, and ErrNoInstruction for a
+// version 4 payout whose instruction is unknown.
+func (p *Payout) CheckWithoutLedger() error {
 	switch {
 	case p.Replaces != "":
 		return ErrNeedsLedger
+	case p.LacksInstruction():
+		return ErrNoInstruction
+	}
+	return nil
+}
+
+// CheckExecution returns an error unless the payout names bank, is not past its
+// PayBy date at now, and passes CheckWithoutLedger. That is not sufficient for paying:
+// package bank also checks the key, the voids and the earlier payments.
+func (p *Payout) CheckExecution(bank string, now time.Time) error {
+	switch err := p.CheckWithoutLedger(); {
+	case err != nil:
+		return err
 	case p.ExecutingBank == "":
 		return errors.New("payout names no executing_bank, so another bank could pay it too")
 	case !p.NamesBank(bank):

@@ -10,7 +10,10 @@ import (
 	"unicode/utf8"
 )
 
-var fieldNames = [...]string{"request_id", "key_id", "message", "salt", "signature", "entry", "proof"}
+var fieldNames = [...]string{"request_id", "key_id", "message", "salt", "signature", "entry", "proof", "instruction", "instruction_salt"}
+
+// requiredFieldCount counts the leading fieldNames, which every receipt has.
+const requiredFieldCount = 7
 
 const replacedFieldName = "replaced"
 
@@ -24,6 +27,10 @@ func (r *Receipt) AppendJSON(dst []byte) []byte {
 	dst = strictBase64.AppendEncode(append(dst, `","entry":"`...), r.Entry)
 	dst = r.Proof.appendPath(append(dst, `","proof":"`...), `\n`)
 	dst = append(appendEscaped(dst, r.Proof.Checkpoint), '"')
+	if r.hasInstruction() {
+		dst = strictBase64.AppendEncode(append(dst, `,"instruction":"`...), r.Instruction)
+		dst = append(strictBase64.AppendEncode(append(dst, `","instruction_salt":"`...), r.InstructionSalt), '"')
+	}
 	if r.Replaced != nil {
 		dst = r.Replaced.AppendJSON(append(dst, `,"`+replacedFieldName+`":`...))
 	}
@@ -75,8 +82,8 @@ func appendEscaped[Text string | []byte](dst []byte, text Text) []byte {
 }
 
 // UnmarshalJSON implements json.Unmarshaler. It requires each of the seven
-// fields exactly once, in lower case, and no other field than replaced. Otherwise
-// a file could show one message to the verifier and another to a different parser.
+// fields exactly once, in lower case, and no others than the instruction's two and
+// replaced. Otherwise a file could show one message to the verifier and another to a different parser.
 // The result does not alias data.
 func (r *Receipt) UnmarshalJSON(data []byte) error {
 	var replaced *Receipt
@@ -106,6 +113,16 @@ func (r *Receipt) decodeFields(values fieldValues) (err error) {
 	for i, field := range []*[]byte{&parsed.Message, &parsed.Salt, &parsed.Signature, &parsed.Entry} {
 		if *field, err = decodeBase64(nil, values[2+i]); err != nil {
 			return fmt.Errorf("receipt field %s: %w", fieldNames[2+i], err)
+		}
+	}
+	if instruction, salt := values[requiredFieldCount], values[requiredFieldCount+1]; instruction != nil || salt != nil {
+		if len(instruction) == 0 || len(salt) == 0 {
+			return errors.New("receipt field instruction or instruction_salt is missing or empty, expected both or neither")
+		}
+		for i, field := range []*[]byte{&parsed.Instruction, &parsed.InstructionSalt} {
+			if *field, err = decodeBase64(nil, values[requiredFieldCount+i]); err != nil {
+				return fmt.Errorf("receipt field %s: %w", fieldNames[requiredFieldCount+i], err)
+			}
 		}
 	}
 	// A valid proof has escapes, so its value is a copy.
@@ -164,7 +181,7 @@ func cutFields(data []byte, names []string, cutReplaced valueCutter) (values fie
 	if rest, found = cutDelimiter(rest, '}'); !found {
 		return values, nil, errors.New("expected a closing brace")
 	}
-	for position, name := range names {
+	for position, name := range names[:min(len(names), requiredFieldCount)] {
 		if values[position] == nil {
 			return values, nil, fmt.Errorf("missing field %s", name)
 		}

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 )
 
 // Replicas run this file's checks on every request, so their verdict on a given
@@ -16,6 +14,7 @@ const (
 	payoutTypeV1     = payoutTypePrefix + "v1"
 	payoutTypeV2     = payoutTypePrefix + "v2"
 	payoutTypeV3     = payoutTypePrefix + "v3"
+	payoutTypeV4     = payoutTypePrefix + "v4"
 
 	maxRequestIDSize = 128
 )
@@ -23,7 +22,7 @@ const (
 // ErrNotPayout means that a message is opaque: it does not claim to be a payout.
 var ErrNotPayout = errors.New("message is not a payout")
 
-// Payout is an instruction to pay. Its text fields are UTF-8 without surrounding
+// Payout is an order to pay. Its text fields are UTF-8 without surrounding
 // white space, U+FFFD, or control characters other than line feed and tab.
 type Payout struct {
 	// RequestID and KeyID must be those of the signing request.
@@ -33,8 +32,8 @@ type Payout struct {
 	// Reference may be empty.
 	Reference string
 
-	// The remaining fields are optional. A message has version 3 if Replaces is
-	// set, and otherwise version 2 if another one is.
+	// The next four fields are optional before version 4. A message has version 3 if
+	// Replaces is set, and otherwise version 2 if another one is.
 
 	// Account is the beneficiary's account. An IBAN has upper case and no spaces.
 	Account string
@@ -44,83 +43,56 @@ type Payout struct {
 	PayBy string
 	// Replaces is the request ID of the first payout that this one reissues.
 	Replaces string
+
+	// BlindingID and InstructionHash are set only in version 4, whose message has them in place of
+	// the instruction: Beneficiary, Reference, Account and Details.
+	BlindingID, InstructionHash string
+	Details
 }
 
-// The members of a message, in canonical order.
-const (
-	memberAccount = iota
-	memberAmount
-	memberBeneficiary
-	memberCurrency
-	memberExecutingBank
-	memberKeyID
-	memberPayBy
-	memberReference
-	memberReplaces
-	memberRequestID
-	memberType
-	memberCount
-)
-
-var memberNames = [memberCount]string{"account", "amount", "beneficiary", "currency", "executing_bank", "key_id", "pay_by", "reference", "replaces", "request_id", "type"}
-
-func isOptionalMember(member int) bool {
-	return member == memberAccount || member == memberExecutingBank || member == memberPayBy || member == memberReplaces
-}
-
-// BuildMessage returns the payout as canonical JSON (RFC 8785), the message to sign.
+// BuildMessage returns the payout as canonical JSON (RFC 8785), the message to sign. A payout
+// with Details needs its InstructionHash, so that no instruction becomes part of a message.
 func (p *Payout) BuildMessage() ([]byte, error) {
-	values := [memberCount]string{p.Account, p.Amount.FormatDecimal(), p.Beneficiary, p.Amount.Currency.String(),
-		p.ExecutingBank, p.KeyID, p.PayBy, p.Reference, p.Replaces, p.RequestID, payoutTypeV2}
-	if p.Replaces != "" {
-		values[memberType] = payoutTypeV3
-	} else if p.Account == "" && p.ExecutingBank == "" && p.PayBy == "" {
-		values[memberType] = payoutTypeV1
+	layout, payoutType := &clearLayout, payoutTypeV2
+	switch {
+	case p.InstructionHash != "":
+		layout, payoutType = &privateLayout, payoutTypeV4
+	case p.Details != Details{} || p.BlindingID != "":
+		return nil, errors.New("payout is invalid: it has fields of version 4, but no instruction_hash")
+	case p.Replaces != "":
+		payoutType = payoutTypeV3
+	case p.Account == "" && p.ExecutingBank == "" && p.PayBy == "":
+		payoutType = payoutTypeV1
 	}
-	message := append(make([]byte, 0, 256), '{')
-	for member, value := range values {
-		if value != "" || !isOptionalMember(member) {
-			message = append(append(append(message, '"'), memberNames[member]...), `":"`...)
-			message = append(appendEscaped(message, value), `",`...)
-		}
-	}
-	message[len(message)-1] = '}'
-	if _, err := new(payoutMembers).parseMessage(message); err != nil {
+	return p.buildObject(layout, payoutType)
+}
+
+func (p *Payout) buildObject(layout *memberLayout, payoutType string) ([]byte, error) {
+	object := p.encodeMembers(layout, payoutType)
+	if _, err := new(payoutMembers).parsePayout(object, layout); err != nil {
 		return nil, fmt.Errorf("payout is invalid: %w", err)
 	}
-	return message, nil
+	return object, nil
 }
 
-// IsReplacement reports whether message, which CheckMessage accepts as a payout,
-// has the type custody/payout/v3.
+// IsPrivate reports whether a message or a record ends with the type custody/payout/v4.
+func IsPrivate(message []byte) bool {
+	return bytes.HasSuffix(message, []byte(`"type":"`+payoutTypeV4+`"}`))
+}
+
+// IsReplacement reports whether a canonical payout message or record has the member replaces.
 func IsReplacement(message []byte) bool {
-	return bytes.HasSuffix(message, []byte(`"type":"`+payoutTypeV3+`"}`))
-}
-
-var textUnescaper = strings.NewReplacer(`\"`, `"`, `\\`, `\`, `\n`, "\n", `\t`, "\t")
-
-func unescapeText(text []byte) string {
-	if bytes.IndexByte(text, '\\') < 0 {
-		return string(text)
-	}
-	return textUnescaper.Replace(string(text))
+	return bytes.HasSuffix(message, []byte(`"type":"`+payoutTypeV3+`"}`)) || IsPrivate(message) && bytes.Contains(message, []byte(`,"replaces":"`))
 }
 
 // ParsePayout accepts exactly the outputs of BuildMessage. It returns
 // ErrNotPayout for an opaque message. It verifies no signature.
-func ParsePayout(message []byte) (Payout, error) {
+func ParsePayout(message []byte) (payout Payout, err error) {
 	var members payoutMembers
-	amount, err := members.classifyMessage(message)
-	if err != nil {
-		return Payout{}, err
+	if payout.Amount, err = members.classifyMessage(message); err == nil {
+		members.copyTexts(&payout)
 	}
-	getText := func(member int) string { return unescapeText(members[member]) }
-	return Payout{
-		RequestID: getText(memberRequestID), KeyID: getText(memberKeyID), Amount: amount,
-		Beneficiary: getText(memberBeneficiary), Reference: getText(memberReference),
-		Account: getText(memberAccount), ExecutingBank: getText(memberExecutingBank), PayBy: getText(memberPayBy),
-		Replaces: getText(memberReplaces),
-	}, nil
+	return payout, err
 }
 
 // CheckMessage binds a message to its request. The error is nil for an opaque
@@ -155,48 +127,36 @@ func CheckUUIDAccount(message []byte) error {
 	return nil
 }
 
-// payoutMembers holds the escaped value of each member, or nil if it is absent.
-type payoutMembers [memberCount][]byte
-
-// classifyMessage is parseMessage, but returns ErrNotPayout for an opaque message.
+// classifyMessage is parsePayout, but returns ErrNotPayout for an opaque message.
 func (m *payoutMembers) classifyMessage(message []byte) (Amount, error) {
-	if !hasPayoutType(message) {
+	layout := &clearLayout
+	if IsPrivate(message) {
+		layout = &privateLayout
+	} else if !hasPayoutType(message) {
 		return Amount{}, ErrNotPayout
 	}
-	amount, err := m.parseMessage(message)
+	amount, err := m.parsePayout(message, layout)
 	if err != nil {
 		return Amount{}, fmt.Errorf("payout message is not canonical: %w", err)
 	}
 	return amount, nil
 }
 
-func (m *payoutMembers) parseMessage(message []byte) (Amount, error) {
-	rest, delimiter, expectedType := message, byte('{'), payoutTypeV1
-	for member, name := range memberNames {
-		valueOffset := len(`{"`) + len(name) + len(`":"`)
-		if len(rest) < valueOffset || rest[0] != delimiter || rest[1] != '"' || string(rest[2:valueOffset-3]) != name || string(rest[valueOffset-3:valueOffset]) != `":"` {
-			if isOptionalMember(member) {
-				continue
-			}
-			return Amount{}, explainMismatch(message, rest, name)
-		}
-		var err error
-		if m[member], rest, err = cutCanonicalText(rest[valueOffset:]); err != nil {
-			return Amount{}, fmt.Errorf("%s %w", name, err)
-		}
-		if len(m[member]) == 0 && member != memberReference {
-			return Amount{}, fmt.Errorf("%s is empty", name)
-		}
-		delimiter = ','
-		if member == memberReplaces { // It is the last optional member.
-			expectedType = payoutTypeV3
-		} else if isOptionalMember(member) {
-			expectedType = payoutTypeV2
-		}
+// parsePayout reads a message or a record.
+func (m *payoutMembers) parsePayout(object []byte, layout *memberLayout) (Amount, error) {
+	if err := m.cutMembers(object, layout); err != nil {
+		return Amount{}, err
+	}
+	expectedType := payoutTypeV1
+	switch {
+	case layout != &clearLayout:
+		expectedType = payoutTypeV4
+	case m[memberReplaces] != nil:
+		expectedType = payoutTypeV3
+	case m[memberAccount] != nil || m[memberExecutingBank] != nil || m[memberPayBy] != nil:
+		expectedType = payoutTypeV2
 	}
 	switch {
-	case string(rest) != "}":
-		return Amount{}, explainMismatch(message, rest, "")
 	case string(m[memberType]) != expectedType:
 		return Amount{}, fmt.Errorf("type is %.40q, expected %q for these members", string(m[memberType]), expectedType)
 	case m[memberPayBy] != nil && !isCalendarDate(m[memberPayBy]):
@@ -205,30 +165,14 @@ func (m *payoutMembers) parseMessage(message []byte) (Amount, error) {
 		return Amount{}, fmt.Errorf("replaces is %.140q, expected a request ID of at most %d printable ASCII characters", string(m[memberReplaces]), maxRequestIDSize)
 	case m[memberReplaces] != nil && bytes.Equal(m[memberReplaces], m[memberRequestID]):
 		return Amount{}, errors.New("replaces equals request_id, but a replacement needs a new request ID")
-	}
-	if !IsUUID(m[memberAccount]) {
+	case layout == &privateLayout && !isBlindingID(m[memberBlindingID]):
+		return Amount{}, fmt.Errorf("blinding_id is %.40q, expected %d hexadecimal digits in lower case", string(m[memberBlindingID]), blindingIDSize)
+	case layout == &privateLayout && !isEncodedHash(m[memberInstructionHash]):
+		return Amount{}, fmt.Errorf("instruction_hash is %.60q, expected the canonical base64 of 32 bytes", string(m[memberInstructionHash]))
+	case layout == &clearLayout && !IsUUID(m[memberAccount]):
 		if err := checkAccount(m[memberAccount]); err != nil {
 			return Amount{}, err
 		}
 	}
 	return parseCanonicalAmount(m[memberAmount], m[memberCurrency])
-}
-
-// explainMismatch returns the error for a message that continues with rest in place of the
-// member expectedName, or in place of its end if expectedName is empty.
-func explainMismatch(message, rest []byte, expectedName string) error {
-	offset := len(message) - len(rest)
-	if len(rest) > 2 && (rest[0] == '{' || rest[0] == ',') && rest[1] == '"' {
-		name, _, isMember := bytes.Cut(rest[2:], []byte(`":`))
-		if isMember && !slices.Contains(memberNames[:], string(name)) {
-			return fmt.Errorf("member %.64q is unknown; a payout has only the members %s", string(name), strings.Join(memberNames[:], ", "))
-		}
-	}
-	switch {
-	case expectedName == "":
-		return fmt.Errorf("expected } and the end of the message at offset %d", offset)
-	case !bytes.Contains(message, []byte(`"`+expectedName+`"`)):
-		return fmt.Errorf("member %q is missing", expectedName)
-	}
-	return fmt.Errorf(`expected "%s":" after offset %d; members are strings, sorted by name, without white space`, expectedName, offset)
 }

@@ -95,6 +95,26 @@ func isCalendarDate(text []byte) bool {
 	return year*10000+int(month)*100+day == digits
 }
 
+const blindingIDSize = 8
+
+func isBlindingID(text []byte) bool {
+	for _, character := range text {
+		if !isDigit(character) && (character < 'a' || character > 'f') {
+			return false
+		}
+	}
+	return len(text) == blindingIDSize
+}
+
+func isEncodedHash(text []byte) bool {
+	var buffer [33]byte
+	if len(text) != strictBase64.EncodedLen(32) {
+		return false
+	}
+	size, err := strictBase64.Decode(buffer[:], text)
+	return err == nil && size == 32
+}
+
 const minIBANSize, maxIBANSize = 15, 34
 
 // compactIBAN returns account in upper case and without spaces, hyphens and

@@ -16,7 +16,7 @@ import (
 func TestCheckMessageClassifiesMessages(t *testing.T) {
 	for _, test := range payoutcases.ListCases() {
 		_, isPayout, err := receipt.CheckMessage([]byte(test.Message), []byte(payoutcases.RequestID), []byte(payoutcases.KeyID))
-		if isPayout != (test.Verdict == payoutcases.Payout) || (err != nil) != (test.Verdict == payoutcases.Invalid) {
+		if isPayout != (test.Verdict == payoutcases.Payout || test.Verdict == payoutcases.Private) || (err != nil) != (test.Verdict == payoutcases.Invalid) {
 			t.Errorf("%q: isPayout is %t and the error is %v, expected %s", test.Message, isPayout, err, test.Verdict)
 		}
 	}

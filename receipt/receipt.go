@@ -10,6 +10,7 @@ package receipt
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -36,6 +37,9 @@ type Receipt struct {
 	// Entry is the encoded RequestEntry.
 	Entry []byte
 	Proof Proof
+	// Instruction and InstructionSalt open the instruction_hash of a version 4 payout. No party has
+	// them, so the receipt of a lookup lacks both, and no bank pays it.
+	Instruction, InstructionSalt []byte
 	// Replaced is optional, and only for a replacement. It is the receipt of the
 	// payout that the message names in replaces, and has no Replaced itself.
 	Replaced *Receipt
@@ -116,8 +120,9 @@ func (v *Verifier) VerifyEntry(entry []byte, proof Proof) (*SignedCheckpoint, er
 // Verify returns nil only if every field of r is authentic: the checkpoint
 // satisfies the policy and includes the entry, the entry is a request with r's
 // IDs and commits to r's message, crypto/ed25519 accepts the signature under
-// the entry's public key, and CheckMessage accepts the message. The same holds
-// for r.Replaced. An authentic receipt is not yet one to pay: see package bank.
+// the entry's public key, CheckMessage accepts the message, and an instruction
+// matches the message's hash. The same holds for r.Replaced.
+// An authentic receipt is not yet one to pay: see package bank.
 func (v *Verifier) Verify(r *Receipt) error {
 	if _, err := v.VerifyEntry(r.Entry, r.Proof); err != nil {
 		return err
@@ -164,22 +169,24 @@ func (r *Receipt) checkEntry() (publicKey [32]byte, err error) {
 	if err := entry.CheckRequest(r.RequestID, r.KeyID, r.Salt, r.Message); err != nil {
 		return publicKey, err
 	}
-	_, _, err = CheckMessage(r.Message, entry.RequestID, entry.KeyID)
-	return entry.PublicKey, err
+	if _, _, err := CheckMessage(r.Message, entry.RequestID, entry.KeyID); err != nil {
+		return publicKey, err
+	}
+	return entry.PublicKey, r.checkInstruction()
 }
 
-// VerifyPayout is Verify, and returns r's payout, or ErrNotPayout, or
+// VerifyPayout is Verify, and returns r's payout, or ErrNotPayout, ErrNoInstruction, or
 // ErrNeedsLedger for a replacement. It checks neither the bank, the key, the date,
 // the voids nor the earlier payments, so it is not sufficient for paying.
 func (v *Verifier) VerifyPayout(r *Receipt) (Payout, error) {
 	if err := v.Verify(r); err != nil {
 		return Payout{}, err
 	}
-	payout, err := ParsePayout(r.Message)
-	if payout.Replaces != "" {
-		return Payout{}, ErrNeedsLedger
+	payout, err := r.ParsePayout()
+	if err := cmp.Or(err, payout.CheckWithoutLedger()); err != nil {
+		return Payout{}, err
 	}
-	return payout, err
+	return payout, nil
 }
 
 // CheckRequest returns an error unless e records the request with the given

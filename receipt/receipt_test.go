@@ -165,19 +165,22 @@ func TestJavaScriptExampleAgreesWithVerifier(t *testing.T) {
 
 // plainReceipt is the JSON form as encoding/json maps it.
 type plainReceipt struct {
-	RequestID string           `json:"request_id"`
-	KeyID     string           `json:"key_id"`
-	Message   []byte           `json:"message"`
-	Salt      []byte           `json:"salt"`
-	Signature []byte           `json:"signature"`
-	Entry     []byte           `json:"entry"`
-	Proof     receipt.Proof    `json:"proof"`
-	Replaced  *receipt.Receipt `json:"replaced,omitempty"`
+	RequestID       string           `json:"request_id"`
+	KeyID           string           `json:"key_id"`
+	Message         []byte           `json:"message"`
+	Salt            []byte           `json:"salt"`
+	Signature       []byte           `json:"signature"`
+	Entry           []byte           `json:"entry"`
+	Proof           receipt.Proof    `json:"proof"`
+	Instruction     []byte           `json:"instruction,omitempty"`
+	InstructionSalt []byte           `json:"instruction_salt,omitempty"`
+	Replaced        *receipt.Receipt `json:"replaced,omitempty"`
 }
 
 func TestJSONAgreesWithStandardLibrary(t *testing.T) {
 	original := newFixture(t).view.CreateReceipt(299)
 	original.KeyID = "\x00\x1f\n\t é"
+	original.Instruction, original.InstructionSalt = []byte("instruction"), []byte("salt")
 	original.Replaced = new(*original)
 	var plain plainReceipt
 	if err := json.Unmarshal(original.AppendJSON(nil), &plain); err != nil || !reflect.DeepEqual(receipt.Receipt(plain), *original) {

@@ -61,6 +61,9 @@ func (m *checkedMessage) isReplacement() bool { return m.firstPayoutPosition != 
 // replacementBeforeVersion3 is the verdict of block versions 1 and 2 on a replacement.
 var replacementBeforeVersion3 = checkedMessage{err: invalidMessageError{errors.New("a payout with replaces needs block version 3")}}
 
+// privatePayoutBeforeVersion5 is the verdict of the earlier block versions on a payout of version 4.
+var privatePayoutBeforeVersion5 = checkedMessage{err: errPrivatePayoutNotActive}
+
 // Prepare verifies signatures, checks messages and reads the request ID index.
 // It may run at any time before Apply, and concurrently for many envelopes.
 func (m *Machine) Prepare(envelope *protocol.Envelope) *Prepared {
@@ -126,6 +129,9 @@ func (m *Machine) prepareBatch(envelope *protocol.Envelope) *requestBatch {
 		batch.messages[position] = checkedMessage{amount: amount, err: err}
 		if err := receipt.CheckUUIDAccount(request.GetMessage()); isPayout && err != nil {
 			batch.messages[position].beforeVersion5 = &checkedMessage{err: invalidMessageError{err}}
+		}
+		if receipt.IsPrivate(request.GetMessage()) {
+			batch.messages[position].beforeVersion5 = &privatePayoutBeforeVersion5
 		}
 		if isPayout && receipt.IsReplacement(request.GetMessage()) {
 			payout, _ := receipt.ParsePayout(request.GetMessage()) // CheckMessage has parsed it.

@@ -12,6 +12,8 @@ var (
 	errRequestIDConflict = errors.New("request_id is logged with another key_id or message")
 	errCancelled         = errors.New("request_id is cancelled")
 	errNotFound          = errors.New("request_id is not in the log; only a cancellation ensures that it never will be")
+
+	errPrivatePayoutNotActive = errors.New("a payout of version 4 needs the rules of block version 5, which the operators have not activated; its request_id stays unused")
 )
 
 // invalidMessageError is the refusal of a payout that is not bound to its request.
@@ -78,6 +80,8 @@ func classifyRefusal(target *wire.Refusal, refusal error) {
 		target.Code, target.Cause, target.LoggedRequestId = wire.Refusal_CODE_REQUEST_ID_CONFLICT, wire.Refusal_CAUSE_OTHER_SPELLING, spelling.loggedID
 	case isEarlyReplacement:
 		target.Code, target.Cause = wire.Refusal_CODE_INVALID_REQUEST, wire.Refusal_CAUSE_FIRST_PAYOUT_NOT_LOGGED
+	case errors.Is(refusal, errPrivatePayoutNotActive):
+		target.Code, target.Cause = wire.Refusal_CODE_INVALID_REQUEST, wire.Refusal_CAUSE_RULES_NOT_ACTIVE
 	case isInvalid:
 		target.Code = wire.Refusal_CODE_INVALID_REQUEST
 	case errors.Is(refusal, governance.ErrUnknownKey):

@@ -1,6 +1,7 @@
 package receiptfile
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,8 +15,8 @@ import (
 type Options struct {
 	// Failures receives one line for each invalid line of the file.
 	Failures io.Writer
-	// Payouts receives the message of each distinct valid payout, one a line. If it
-	// is set, a line that is no payout, or is a replacement, is invalid.
+	// Payouts receives the record of each distinct valid payout, one a line. If it is set,
+	// a line that is no payout, is a replacement or lacks its instruction is invalid.
 	Payouts io.Writer
 	// CheckPayout is a further condition for a payout in Payouts.
 	CheckPayout func(*receipt.Payout) error
@@ -48,14 +49,9 @@ func (o *Options) checkLine(line *Line) error {
 	case line.Cancellation != nil:
 		return errors.New("a cancellation is not a payout")
 	}
-	payout, err := receipt.ParsePayout(line.Receipt.Message)
-	switch {
-	case err != nil:
+	payout, err := line.Receipt.ParsePayout()
+	if err := cmp.Or(err, payout.CheckWithoutLedger()); err != nil || o.CheckPayout == nil {
 		return err
-	case payout.Replaces != "":
-		return receipt.ErrNeedsLedger
-	case o.CheckPayout == nil:
-		return nil
 	}
 	return o.CheckPayout(&payout)
 }
@@ -81,7 +77,7 @@ func VerifyFile(ctx context.Context, policy *receipt.Policy, path string, option
 			counts.ReceiptCount++
 			if options.Payouts != nil && printed.AddIndex(line.Receipt.Proof.Index) {
 				counts.PayoutCount++
-				_, err = options.Payouts.Write(append(line.Receipt.Message, '\n'))
+				_, err = options.Payouts.Write(append(line.Receipt.BuildRecord(), '\n'))
 			}
 		}
 		return err

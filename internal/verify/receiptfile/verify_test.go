@@ -2,6 +2,8 @@ package receiptfile
 
 import (
 	"bytes"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -29,6 +31,12 @@ func TestBothVerifiersJudgePayoutsAndCancellations(t *testing.T) {
 	for _, test := range cases {
 		log.AddMessage(payoutcases.KeyID, payoutcases.RequestID, []byte(test.Message))
 	}
+	valid, invalid := payoutcases.ListInstructions()
+	instructions, salt := slices.Concat(valid, invalid), []byte(payoutcases.InstructionSalt)
+	for _, instruction := range instructions {
+		message := strings.Replace(payoutcases.Version4, payoutcases.InstructionHash, receipt.HashInstruction(salt, []byte(instruction)), 1)
+		log.AddMessage(payoutcases.KeyID, payoutcases.RequestID, []byte(message))
+	}
 	view := log.Publish()
 
 	var content, expectedPayouts strings.Builder
@@ -42,6 +50,30 @@ func TestBothVerifiersJudgePayoutsAndCancellations(t *testing.T) {
 		if test.Verdict == payoutcases.Payout {
 			expectedPayouts.WriteString(test.Message + "\n")
 		}
+	}
+	encodeWithInstruction := func(position int, instruction string, salt []byte) []byte {
+		signed := view.CreateReceipt(firstIndex + uint64(position))
+		signed.Instruction, signed.InstructionSalt = []byte(instruction), salt
+		return signed.AppendJSON(nil)
+	}
+	for i, instruction := range instructions {
+		line, verdict := encodeWithInstruction(len(cases)+i, instruction, salt), payoutcases.Invalid
+		if i < len(valid) {
+			// The record is the union of both objects, which encoding/json sorts by name.
+			var members map[string]string
+			assert.RequireNoError(t, errors.Join(json.Unmarshal([]byte(payoutcases.Record), &members), json.Unmarshal([]byte(instruction), &members)))
+			expectedPayouts.Write(append(assert.RequireValue(json.Marshal(members)), '\n'))
+			verdict = payoutcases.Payout
+		}
+		addLine(verdict, "%s", line)
+	}
+	whole := encodeWithInstruction(len(cases), valid[0], salt)
+	for _, line := range [][]byte{
+		encodeWithInstruction(len(cases), valid[1], salt), encodeWithInstruction(len(cases), valid[0], []byte("another 16 bytes")), encodeWithInstruction(0, valid[0], salt),
+		encodeWithInstruction(len(cases), valid[0][1:], slices.Concat(salt, []byte("{"))), encodeWithInstruction(len(cases), valid[0], nil),
+		regexp.MustCompile(`,"instruction_salt":"[^"]*"`).ReplaceAll(whole, nil), regexp.MustCompile(`("instruction\w*":")[^"]*`).ReplaceAll(whole, []byte("$1")),
+	} {
+		addLine(payoutcases.Invalid, "%s", line)
 	}
 	signed := view.CreateReceipt(firstIndex)
 	addLine(payoutcases.Payout, `{"receipt": %s}`, signed.AppendJSON(nil))
@@ -61,7 +93,7 @@ func TestBothVerifiersJudgePayoutsAndCancellations(t *testing.T) {
 			for _, flags := range [][]string{nil, {"--payouts"}} {
 				var expectedLines []int
 				for i, verdict := range verdicts {
-					if verdict == payoutcases.Invalid || verdict == payoutcases.Opaque && flags != nil {
+					if verdict == payoutcases.Invalid || verdict != payoutcases.Payout && flags != nil {
 						expectedLines = append(expectedLines, i+1)
 					}
 				}

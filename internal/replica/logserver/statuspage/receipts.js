@@ -1,7 +1,7 @@
 // Verifies pasted receipts. Nothing of them reaches a request or the URL.
 
 import { createElement, createFieldList, createVerdict, fetchText } from "./common.js";
-import { QuorumError, isExpired, parsePolicy, parseStrictJSON, verifyLine } from "./verifier.js";
+import { QuorumError, isExpired, lacksInstruction, parsePolicy, parseStrictJSON, verifyLine } from "./verifier.js";
 import { fetchVoids, renderVoid } from "./voids.js";
 
 const maxReceiptCount = 100;
@@ -20,12 +20,16 @@ function renderVerified({ kind, requestID, keyID, submitterID, loggedAt, index, 
     verdict = createVerdict("warning", "The receipt is valid, but it is not a payout", `${evidence} The signed message is not a payout instruction.`);
   } else if (isExpired(payout)) {
     verdict = createVerdict("warning", "The receipt is valid, but its pay-by date has passed", `${evidence} No bank may pay it any more; only the bank can say whether it was paid.`);
+  } else if (lacksInstruction(payout)) {
+    verdict = createVerdict("warning", "The receipt is valid, but it does not show the payee", `${evidence} It lacks the payout's instruction, so no bank pays it. The platform has the whole receipt.`);
   } else if (payout.replaces) {
     verdict = createVerdict("warning", "The receipt is valid, and replaces an earlier payout", `${evidence} The bank pays only one of them.`);
   }
   if (kind === "receipt") verdict = renderVoid(voids, { submitterID, loggedAt }) ?? verdict;
   return [verdict, createFieldList({
     Amount: payout && `${payout.currency} ${payout.amount}`, Beneficiary: payout?.beneficiary, Account: payout?.account,
+    "Bank code": payout?.bank_code ?? payout?.bic, Scheme: payout?.scheme, Debtor: payout?.debtor_name, "Debtor's account": payout?.debtor_account,
+    "Execution date": payout?.execution_date, "Creditor reference": payout?.creditor_reference,
     "Executing bank": payout?.executing_bank, "Pay by": payout?.pay_by, Reference: payout?.reference, Replaces: payout?.replaces,
     "Request ID": requestID, "Key ID": keyID, Submitter: submitterID, Logged: loggedAt.toISOString(),
   })];

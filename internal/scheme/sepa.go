@@ -1,0 +1,69 @@
+package scheme
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/purlane/custody/internal/account"
+	"github.com/purlane/custody/receipt"
+)
+
+// This file has what the European Payments Council's customer-to-PSP guidelines add to the XML schema.
+
+const (
+	maxSEPANameLength = 70
+	maxSEPACents      = 999_999_999_99
+
+	// basicSymbols completes the Latin set that every bank supports. Banks convert convertedSymbols.
+	basicSymbols     = "/-?:().,'+"
+	convertedSymbols = "&*$%"
+)
+
+// sepaCountries holds the IBAN country codes of the scheme's area.
+var sepaCountries = strings.Fields("AD AL AT BE BG CH CY CZ DE DK EE ES FI FR GB GI GR HR HU IE IS IT LI LT LU LV MC MD ME MK MT NL NO PL PT RO RS SE SI SK SM VA")
+
+func isBasicCharacter(character rune) bool {
+	return 'a' <= character && character <= 'z' || 'A' <= character && character <= 'Z' || '0' <= character && character <= '9' ||
+		character == ' ' || strings.ContainsRune(basicSymbols, character)
+}
+
+// isSEPACharacter admits the letters of the area's languages, which a bank converts to the basic set where it must.
+func isSEPACharacter(character rune) bool {
+	isInAlphabet := 0xc0 <= character && character <= 0x17f || 0x218 <= character && character <= 0x21b || 0x386 <= character && character <= 0x3ce || 0x400 <= character && character <= 0x45f
+	return isBasicCharacter(character) || isInAlphabet && unicode.IsLetter(character) || strings.ContainsRune(convertedSymbols, character)
+}
+
+func (c *checker) checkSEPA() {
+	if c.Amount.Currency != (receipt.Currency{'E', 'U', 'R'}) {
+		c.addErrorf("currency", "value is %s, but the scheme sepa pays only EUR", c.Amount.Currency)
+	}
+	if c.Amount.MinorUnits > maxSEPACents {
+		c.addErrorf("amount", "value is %s, but the scheme sepa permits at most 999999999.99", c.Amount.FormatDecimal())
+	}
+	c.checkSEPAAccount("debtor_account", c.DebtorAccount)
+	c.checkSEPAAccount("account", c.Account)
+	if c.Reference != "" && c.CreditorReference != "" {
+		c.addErrorf("creditor_reference", "the scheme sepa permits either reference or creditor_reference, not both")
+	}
+	for _, field := range [...][3]string{{"service_level", c.ServiceLevel, "SEPA"}, {"charge_bearer", c.ChargeBearer, "SLEV"}, {"creditor_reference_type", c.CreditorReferenceType, "SCOR"}} {
+		if field[1] != "" && field[1] != field[2] {
+			c.addErrorf(field[0], "value is %.40q, but the scheme sepa permits only %s", field[1], field[2])
+		}
+	}
+	for _, field := range [...][2]string{{"bank_code", c.BankCode}, {"clearing_system", c.ClearingSystem}} {
+		if field[1] != "" {
+			c.addErrorf(field[0], "the scheme sepa identifies a bank only by the IBAN and by bic")
+		}
+	}
+}
+
+func (c *checker) checkSEPAAccount(field, value string) {
+	if !account.IsIBAN(value) {
+		_, err := account.Normalize(value)
+		c.addError(field, err)
+		c.addErrorf(field, "%.64q is no IBAN in its electronic form, which the scheme sepa needs", value)
+	} else if !slices.Contains(sepaCountries, value[:2]) {
+		c.addErrorf(field, "the IBAN's country %s is outside the SEPA area; use the scheme general", value[:2])
+	}
+}
