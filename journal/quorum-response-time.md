@@ -94,6 +94,22 @@ Two faulty parties can send keepalives and no votes, so a count of timeouts is s
 Without a bound, the second count gives an honest leader's two faulty successors twice and four times its margin. So it stops at 350 ms while blocks are finalized. That bound costs term changes
 when a hidden delay needs more: 29 to 32 instead of 5 to 6 with one disk at 150 ms. The p99 is lower with it, 1.6 to 1.7 s against 1.6 to 2.2 s.
 
+## Real processes
+
+The release `9c60989` and `761c2e4` ran alternately, three times each, on an otherwise idle machine. Each cluster had ten cores and its data in memory, and each fault lasted 25 s. The later commit also has
+[fewer serial fsyncs](serial-fsyncs.md) and the parties' credits, which removed the refusals. It had no miss.
+
+| Fault | Release: worst window or misses; terms | Now: worst window; terms |
+|---|---|---|
+| none, 12,000/s | 181, 155, 147 ms; 0 | 155, 159, 153 ms; 0 |
+| every fsync 100 ms, 12,000/s | 41,990 to 134,380 misses; 6 to 8 | 798, 806, 783 ms; 0 |
+| two parties down and one disk 150 ms, 12,000/s | 125,970 to 258,700 misses; 9 to 16 | 974, 946, 984 ms; 0 |
+| every fsync 200 ms, 2,000/s | 3,183, 4,082, 3,481 ms; 6 to 22 | 1,524, 1,480, 1,394 ms; 0 |
+| every fsync 400 ms, 2,000/s | 25,889 to 37,675 misses; 16 to 21 | 3,313, 2,969, 3,313 ms; 0 |
+| hosts stop for up to 1 s, 2,000/s | 2,797, 2,742, 2,661 ms; 71 to 77 | 2,270, 2,292, 1,994 ms; 0 to 1 |
+
+On starved hosts the median rose, from 674–709 to 709–823 ms. Replacing a stopped leader at once does help some requests.
+
 ## Cost
 
 A faulty leader gets the margin that the quorum needs, which is no longer bounded by 400 ms. With two parties silent, the response time is that of the worst honest link, as it must be when those two are dead.

@@ -59,6 +59,9 @@ It gains 14% of the p99 where fsyncs are independent and up to 9% on ext4, and i
 One second in sixteen still had a p99 of 1,618 ms instead of 1,465 ms. That was the snapshot, which syncs the block store too. The chain waited for that fsync, which had covered its blocks, and then for
 another, of later blocks. A sync now returns if an earlier one has covered its caller's records.
 
+The goal of 1.5 s was then met in two of three runs: 1,524, 1,480 and 1,394 ms. The first second of the fault is the worst, and later seconds stay between 1,339 and 1,540 ms, depending on the phases of the logs.
+A third concurrent fsync gave 1,339 instead of 1,436 ms with injected delays. But it raised the p99 by 5 to 6% on both file systems with limited IOPS, and changed it by at most 2% otherwise, in one run each. So the limit stays at two.
+
 ## The four that remain
 
 | Idea | Why not |

@@ -41,10 +41,10 @@ These attempts have six seeds of 30 s with such disks, and the three seeds of th
 
 So starved hosts miss the promise even without timeouts. Slow disks would need a measure of the peers' fsync time that two faulty parties cannot raise. I kept none of the three.
 
-**Fix.** The [leader timeout follows the quorum's response time](../quorum-response-time.md), and a receipt [waits for fewer fsyncs](../serial-fsyncs.md). On real processes, hosts that stop for up to a second had one
-term change in 15 s, no miss and a worst window of 1.6 s.
+**Fix.** The [leader timeout follows the quorum's response time](../quorum-response-time.md), and a receipt [waits for fewer fsyncs](../serial-fsyncs.md). On real processes, hosts that stop for up to a second had at most one
+term change in 25 s instead of 71 to 77, and a worst window of 2.0 to 2.3 s instead of 2.7 to 2.8 s. I did not repeat the runs on one CPU beside busy loops.
 
-**What remains.** Such hosts still exceed 2 s with some seeds, as they did with no timeout at all. Fewer than five of them run for 77% of the time, so the promise does not cover them.
+**What remains.** Such hosts still exceed 2 s, as they did in the simulation with no timeout at all. Fewer than five of them run for 77% of the time, so the promise does not cover them.
 [Sizing](../../docs/reference/sizing.md#slow-disks-and-hosts) states the limits for disks and hosts.
 
 **Test.** `TestSlowQuorumKeepsItsLeader` replaces the expected failure. It requires the promise with fsyncs of 200 ms and stops of 500 ms, and a stable leader beyond those. `TestSlowHosts` runs real processes.
