@@ -41,6 +41,10 @@ Two deliberate defects checked that the test can fail. A doubled snapshot interv
 release's `store check`, but not the step that goes back: that party had written no filter under the new program yet. So the party that the new program has rebuilt from an empty disk
 now goes back too, after a snapshot.
 
+We also ran other packages' tests once on a mixed cluster, through a wrapper in `CUSTODY_TEST_BINARY` that chose the release for three replicas, three signers and the gateway.
+A refresh, a rotation, seven replacements, changes of members under faults, a stolen submitter key and 60 fault scenarios, the Byzantine ones included, all passed. The wrapper is not kept, because those tests now need the
+activated rules by default and would double the suite's time.
+
 ## What they showed
 
 - An excluded replica of 9c60989 fetched the headers of the new blocks again and again, because it took them for invalid. At 1,500 requests/s it read 3.3 to 5.5 MB/s, against 0.9 MB/s
@@ -61,8 +65,20 @@ covers a later version. The price is that a program of the second or third versi
 ## The upgrade at 12,000 requests/s
 
 `BenchmarkRollingUpgrade` runs the test's steps without the readers and the tap, with 2,000 keys, a round trip of 30 ms and faults of 3 s. Half of the single calls go through the
-release's gateway, and half through the new SDK. All fourteen servers, the gateway, the load and the checker shared 8 cores of a busy host.
+release's gateway, and half through the new SDK. The goal is no miss and a worst window under 1 s. These are all the runs. None had a miss or a violation.
 
-| Commit | Seed | Seconds | Requests | Misses | Worst window: gateway, SDK, ms | Longest stall, ms |
-|---|--:|--:|--:|--:|--:|--:|
-| 39c6283 | 1 | 123 | 1,479,011 | 0 | 752, 783 | 409 |
+| Commit | Cores | Seed | Requests | p50, ms | Worst window: gateway, SDK, ms | Longest stall, ms | Where |
+|---|--:|--:|--:|--:|--:|--:|---|
+| 39c6283 | 8 | 1 | 1,479,011 | 289 | 752, 783 | 409 | |
+| b1758fa | 8 | 2 | 1,595,542 | 316 | **1,667, 2,532** | 437 | the first 10 s |
+| 3b11f1f | 8 | 2 | 1,637,752 | 353 | 955, **1,109** | 340 | while a paused pair caught up |
+| 5e4e4aa | 32 | 1 | 1,059,725 | 137 | **1,274, 1,380** | 821 | the first second |
+| 5e4e4aa | 32 | 2 | 979,952 | 133 | 249, 233 | 134 | |
+| 5e4e4aa | 32 | 3 | 1,044,869 | 134 | 226, 230 | 256 | |
+
+Eight cores do not carry this load. With 32 the processes used about 12 on average, and with 8 the median latency was more than twice as high. Those 8 were also part of a host
+whose other cores were overloaded.
+
+The slow run on 32 cores had one second with a p99 above 1 s: the first, in which the load goes from nothing to 12,000/s. All servers still had the release, and the first step came 2 s later.
+That was the first run on a new virtual machine, whose cores waited 19 s for their host, against 2 and 7 s in the other runs. We suspect the first use of its memory, but have not shown it.
+We did not add a warm-up, which would have made the benchmark easier after it had failed. It now also prints the worst second from the first step on, and lists the slow seconds.
