@@ -75,3 +75,15 @@ func (p *Payout) CheckReplaces(first *Payout) error {
 	}
 	return nil
 }
+
+// CheckReplacesMessage returns an error if every bank would reject p as a replacement of the payout with firstMessage.
+func (p *Payout) CheckReplacesMessage(firstMessage []byte) error {
+	first, err := ParsePayout(firstMessage)
+	if err != nil {
+		return err
+	}
+	if first.ExecutingBank != "" && p.ExecutingBank != "" && !first.NamesBank(p.ExecutingBank) {
+		return fmt.Errorf("the first payout has executing_bank %.64q, and only that bank knows whether it is paid", first.ExecutingBank)
+	}
+	return p.CheckReplaces(&first)
+}

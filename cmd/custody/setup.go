@@ -20,18 +20,19 @@ import (
 )
 
 type setupCommand struct {
-	Secrets    setupSecretsCommand    `cmd:"" help:"Step 1, each party: generate its secrets."`
-	Descriptor setupDescriptorCommand `cmd:"" help:"Step 2, each party: sign its public keys and addresses."`
-	Genesis    setupGenesisCommand    `cmd:"" help:"Step 3, anyone: combine seven descriptors into the genesis file."`
-	Confirm    setupConfirmCommand    `cmd:"" help:"Step 4, each party: check the genesis file and print its fingerprint."`
-	Init       setupInitCommand       `cmd:"" help:"Step 5, each party, once: write its configuration and the first-start marker."`
-	Policy     setupPolicyCommand     `cmd:"" help:"Step 6, anyone: wait for the running cluster and write policy.txt."`
-	Submitter  setupSubmitterCommand  `cmd:"" help:"Generate a submitter's key."`
-	Gateway    setupGatewayCommand    `cmd:"" help:"Write a gateway's configuration and token."`
-	Restore    setupRestoreCommand    `cmd:"" help:"Write the configuration of a party that has run before, from its secrets."`
-	Join       setupJoinCommand       `cmd:"" help:"Write the configuration for new secrets, before a change of membership."`
-	Update     setupUpdateCommand     `cmd:"" help:"Add the proven changes of membership to a genesis file or a trust policy."`
-	Check      setupCheckCommand      `cmd:"" help:"Ask the cluster whether a secret is current, pending or retired."`
+	Secrets        setupSecretsCommand    `cmd:"" help:"Step 1, each party: generate its secrets."`
+	Descriptor     setupDescriptorCommand `cmd:"" help:"Step 2, each party: sign its public keys and addresses."`
+	Genesis        setupGenesisCommand    `cmd:"" help:"Step 3, anyone: combine seven descriptors into the genesis file."`
+	Confirm        setupConfirmCommand    `cmd:"" help:"Step 4, each party: check the genesis file and print its fingerprint."`
+	Init           setupInitCommand       `cmd:"" help:"Step 5, each party, once: write its configuration and the first-start marker."`
+	Policy         setupPolicyCommand     `cmd:"" help:"Step 6, anyone: wait for the running cluster and write policy.txt."`
+	Submitter      setupSubmitterCommand  `cmd:"" help:"Generate a submitter's key."`
+	Gateway        setupGatewayCommand    `cmd:"" help:"Write a gateway's configuration and token."`
+	BlindingSecret setupBlindingCommand   `cmd:"" help:"Create the platform's secret for private payouts, or add a new one."`
+	Restore        setupRestoreCommand    `cmd:"" help:"Write the configuration of a party that has run before, from its secrets."`
+	Join           setupJoinCommand       `cmd:"" help:"Write the configuration for new secrets, before a change of membership."`
+	Update         setupUpdateCommand     `cmd:"" help:"Add the proven changes of membership to a genesis file or a trust policy."`
+	Check          setupCheckCommand      `cmd:"" help:"Ask the cluster whether a secret is current, pending or retired."`
 }
 
 type encryptionFlags struct {

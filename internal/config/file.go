@@ -58,7 +58,10 @@ func CreateFile(path string, data []byte, mode fs.FileMode) error {
 
 // ReplacePublicFile sets the content of the existing file at path, or of the target of a link there,
 // atomically and durably. It keeps the permissions, or says on standard error which it cannot keep.
-func ReplacePublicFile(path string, data []byte) error {
+func ReplacePublicFile(path string, data []byte) error { return replaceFile(path, data, PublicMode) }
+
+// replaceFile gives the new file initialMode until it has the permissions of the old one.
+func replaceFile(path string, data []byte, initialMode fs.FileMode) error {
 	path, err := filepath.EvalSymlinks(path)
 	if err != nil {
 		return err
@@ -68,7 +71,7 @@ func ReplacePublicFile(path string, data []byte) error {
 		return err
 	}
 	defer old.Close()
-	file, err := durable.NewPendingFile(path, PublicMode)
+	file, err := durable.NewPendingFile(path, initialMode)
 	if err != nil {
 		return err
 	}

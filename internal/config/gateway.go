@@ -1,9 +1,11 @@
 package config
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io/fs"
 	"strings"
 
 	"github.com/purlane/custody/internal/protocol"
@@ -20,6 +22,7 @@ type GatewayFile struct {
 	SecretFile         string         `toml:"secret_file"`
 	PassphraseFile     string         `toml:"passphrase_file,omitempty"`
 	TokenFile          string         `toml:"token_file"`
+	BlindingSecretFile string         `toml:"blinding_secret_file,omitempty"`
 	ListenAddress      string         `toml:"listen_address"`
 	AdminListenAddress string         `toml:"admin_listen_address,omitempty"`
 	TLSCertificateFile string         `toml:"tls_certificate_file,omitempty"`
@@ -37,6 +40,9 @@ type Gateway struct {
 	Addresses                         map[int]string
 	Token, TokenFile                  string
 	ListenAddress, AdminListenAddress string
+	// BlindingSecrets is empty if BlindingSecretFile is the default, and does not exist.
+	BlindingSecrets    []BlindingSecret
+	BlindingSecretFile string
 	// TLSCertificateFile and TLSKeyFile are both absolute or both empty.
 	TLSCertificateFile, TLSKeyFile string
 }
@@ -89,6 +95,11 @@ func (f *GatewayFile) resolve(base baseDirectory) (*Gateway, error) {
 	gateway.TokenFile = base.resolvePath(f.TokenFile)
 	if gateway.Token, err = LoadPrivateToken(gateway.TokenFile); err != nil {
 		return nil, prefixError("token_file", err)
+	}
+	gateway.BlindingSecretFile = base.resolvePath(cmp.Or(f.BlindingSecretFile, BlindingFileName))
+	gateway.BlindingSecrets, err = LoadBlindingSecrets(gateway.BlindingSecretFile)
+	if err != nil && (f.BlindingSecretFile != "" || !errors.Is(err, fs.ErrNotExist)) {
+		return nil, prefixError("blinding_secret_file", err)
 	}
 	secrets, err := LoadSecrets(base.resolvePath(f.SecretFile), base.resolvePath(f.PassphraseFile), RoleSubmitter)
 	if err != nil {

@@ -2,7 +2,10 @@ package gateway
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"io/fs"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -45,16 +48,26 @@ func (s *certificateStore) buildTLSConfig() *tls.Config {
 	}
 }
 
-// reloadCredentials replaces both the certificate and the token or, after an
-// error, neither. Connections and calls in progress continue.
+// reloadCredentials replaces the certificate, the token and the blinding secrets or, after an
+// error, none. Connections and calls in progress continue.
 func reloadCredentials(certificates *certificateStore, handler *Handler) error {
 	token, err := config.LoadPrivateToken(certificates.configuration.TokenFile)
 	if err != nil {
 		return fmt.Errorf("token_file: %w", err)
 	}
+	secrets, err := config.LoadBlindingSecrets(certificates.configuration.BlindingSecretFile)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("blinding_secret_file: %w", err)
+	}
+	for _, known := range *handler.blindingSecrets.Load() {
+		if !slices.ContainsFunc(secrets, func(secret config.BlindingSecret) bool { return secret.ID == known.ID }) {
+			return fmt.Errorf("blinding_secret_file lacks the secret %s, without which a retry of its payouts gets no receipt", known.ID)
+		}
+	}
 	if err := certificates.loadCertificate(); err != nil {
 		return err
 	}
 	handler.setToken(token)
+	handler.blindingSecrets.Store(&secrets)
 	return nil
 }

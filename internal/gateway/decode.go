@@ -10,6 +10,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/receipt"
 )
 
 // The fields of a request, in the order in which a missing one is reported.
@@ -69,56 +70,70 @@ func decodeRequest(body io.Reader, requiredCount int) (client.Request, error) {
 // decodeBatch reads the body of POST /v1/sign-batch. It returns one result for
 // each element, and one request for each result without an error.
 func decodeBatch(body io.Reader) (requests []client.Request, results []client.Result, err error) {
-	decoder := acquireDecoder(body)
-	defer releaseDecoder(decoder)
-	if err := expectToken(decoder, '{', "body must be a JSON object"); err != nil {
-		return nil, nil, err
-	}
-	hasRequests := false
-	for decoder.PeekKind() != '}' {
-		name, err := readName(decoder)
-		switch {
-		case err != nil:
-		case string(name) != "requests":
-			err = decoder.SkipValue()
-		case hasRequests:
-			err = client.Errorf(client.CodeInvalidRequest, "requests occurs more than once")
-		default:
-			hasRequests = true
-			requests, results, err = readRequests(decoder)
-		}
-		if err != nil {
-			return nil, nil, err
-		}
-	}
-	if _, err := decoder.ReadToken(); err != nil {
-		return nil, nil, err
-	}
-	if len(results) == 0 {
-		return nil, nil, client.Errorf(client.CodeInvalidRequest, "requests is missing or empty, expected 1 to %d elements", client.MaxBatchSize)
-	}
-	return requests, results, expectEnd(decoder)
-}
-
-func readRequests(decoder *jsontext.Decoder) (requests []client.Request, results []client.Result, err error) {
-	if err := expectToken(decoder, '[', "requests must be an array"); err != nil {
-		return nil, nil, err
-	}
-	for decoder.PeekKind() != ']' {
+	err = decodeList(body, "requests", false, func(decoder *jsontext.Decoder) error {
 		request, problem, err := readRequest(decoder, len(fieldNames))
-		if err != nil {
-			return nil, nil, err
-		}
-		if len(results) == client.MaxBatchSize {
-			return nil, nil, client.Errorf(client.CodeTooLarge, "requests has more than %d elements", client.MaxBatchSize)
-		}
 		results = append(results, client.Result{Err: problem})
 		if problem == nil {
 			requests = append(requests, request)
 		}
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return requests, results, nil
+}
+
+// decodeList reads an object whose member listName is an array, and calls readElement to consume
+// each element. It ignores the other members, unless isStrict is set.
+func decodeList(body io.Reader, listName string, isStrict bool, readElement func(*jsontext.Decoder) error) error {
+	decoder := acquireDecoder(body)
+	defer releaseDecoder(decoder)
+	if err := expectToken(decoder, '{', "body must be a JSON object"); err != nil {
+		return err
+	}
+	hasList, elementCount := false, 0
+	for decoder.PeekKind() != '}' {
+		name, err := readName(decoder)
+		switch {
+		case err != nil:
+		case string(name) != listName && isStrict:
+			err = client.Errorf(client.CodeInvalidRequest, "field %.64q is unknown, expected only %s", string(name), listName)
+		case string(name) != listName:
+			err = decoder.SkipValue()
+		case hasList:
+			err = client.Errorf(client.CodeInvalidRequest, "%s occurs more than once", listName)
+		default:
+			hasList = true
+			elementCount, err = readElements(decoder, listName, readElement)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if _, err := decoder.ReadToken(); err != nil {
+		return err
+	}
+	if elementCount == 0 {
+		return client.Errorf(client.CodeInvalidRequest, "%s is missing or empty, expected 1 to %d elements", listName, client.MaxBatchSize)
+	}
+	return expectEnd(decoder)
+}
+
+func readElements(decoder *jsontext.Decoder, listName string, readElement func(*jsontext.Decoder) error) (count int, err error) {
+	if err := expectToken(decoder, '[', listName+" must be an array"); err != nil {
+		return 0, err
+	}
+	for ; decoder.PeekKind() != ']'; count++ {
+		if err := readElement(decoder); err != nil {
+			return 0, err
+		}
+		if count == client.MaxBatchSize {
+			return 0, client.Errorf(client.CodeTooLarge, "%s has more than %d elements", listName, client.MaxBatchSize)
+		}
 	}
 	_, err = decoder.ReadToken()
-	return requests, results, err
+	return count, err
 }
 
 // readRequest consumes one value. problem concerns only that value, and err the
@@ -184,6 +199,10 @@ func readRequest(decoder *jsontext.Decoder, requiredCount int) (request client.R
 		if !isPresent[field] {
 			reject("%s is missing", name)
 		}
+	}
+	// The parties would refuse it too, but only after storing it.
+	if receipt.HasInstruction(request.Message) {
+		reject("message is a payout record with its instruction, which no party may see; send it to /v1/payouts")
 	}
 	// The SDK would take an empty message for an absent one, and compare nothing.
 	if requiredCount <= fieldMessage && isPresent[fieldMessage] && len(request.Message) == 0 {

@@ -89,13 +89,23 @@ func writeJSON[Result client.CancelResult | client.Allowances](w http.ResponseWr
 	writeBody(w, "application/json", append(body, '\n'))
 }
 
-// writeResults streams the response, which is about 3 KB for each receipt.
 func writeResults(w http.ResponseWriter, results []client.Result) {
+	streamResults(w, len(results), func(output []byte, position int) []byte {
+		if result := results[position]; result.Err == nil {
+			return append(result.Receipt.AppendJSON(append(output, `{"receipt":`...)), '}')
+		}
+		encoded, _ := json.Marshal(results[position]) // Two strings always encode.
+		return append(output, encoded...)
+	})
+}
+
+// streamResults writes a batch's response in parts, since it has about 3 KB for each receipt.
+func streamResults(w http.ResponseWriter, count int, appendResult func(output []byte, position int) []byte) {
 	buffer := responseBuffers.Get().(*[]byte)
 	defer responseBuffers.Put(buffer)
 	w.Header().Set("Content-Type", "application/json")
 	output := append((*buffer)[:0], `{"results":[`...)
-	for position, result := range results {
+	for position := range count {
 		if len(output) >= flushSize {
 			if _, err := w.Write(output); err != nil {
 				return
@@ -105,12 +115,7 @@ func writeResults(w http.ResponseWriter, results []client.Result) {
 		if position > 0 {
 			output = append(output, ',')
 		}
-		if result.Err == nil {
-			output = append(result.Receipt.AppendJSON(append(output, `{"receipt":`...)), '}')
-		} else {
-			encoded, _ := json.Marshal(result) // Two strings always encode.
-			output = append(output, encoded...)
-		}
+		output = appendResult(output, position)
 	}
 	*buffer = append(output, "]}\n"...)
 	_, _ = w.Write(*buffer)

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/gateway/admission"
 	"github.com/purlane/custody/receipt"
 )
@@ -56,6 +57,8 @@ type Handler struct {
 	shedCalls   *prometheus.CounterVec
 
 	anonymousUploads *semaphore.Weighted
+	// blindingSecrets is a result of config.LoadBlindingSecrets, or is empty.
+	blindingSecrets atomic.Pointer[[]config.BlindingSecret]
 }
 
 // A route's serve function either writes the response or returns an error.
@@ -67,6 +70,8 @@ type route struct {
 var (
 	signRoute       = route{"sign", http.MethodPost, (*Handler).serveSign}
 	signBatchRoute  = route{"sign_batch", http.MethodPost, (*Handler).serveSignBatch}
+	payoutsRoute    = route{"payouts", http.MethodPost, (*Handler).servePayouts}
+	prepareRoute    = route{"prepare_payouts", http.MethodPost, (*Handler).servePreparation}
 	cancelRoute     = route{"cancel", http.MethodPost, (*Handler).serveCancel}
 	receiptRoute    = route{"get_receipt", http.MethodGet, (*Handler).serveReceipt}
 	allowancesRoute = route{"get_allowances", http.MethodGet, (*Handler).serveAllowances}
@@ -83,6 +88,10 @@ func findRoute(path string) *route {
 		return &signRoute
 	case path == "/v1/sign-batch":
 		return &signBatchRoute
+	case path == "/v1/payouts":
+		return &payoutsRoute
+	case path == "/v1/payouts/prepare":
+		return &prepareRoute
 	case path == "/v1/cancel":
 		return &cancelRoute
 	case strings.HasPrefix(path, receiptsPrefix):
@@ -117,10 +126,11 @@ func NewHandler(signer Signer, token string, metrics prometheus.Registerer) *Han
 	// An alert needs each series to exist before its first event.
 	h.shedCalls.WithLabelValues(string(client.CodeOverloaded))
 	h.shedCalls.WithLabelValues(codeAbandoned)
-	for _, payoutRoute := range []*route{&signRoute, &signBatchRoute} {
+	for _, payoutRoute := range []*route{&signRoute, &signBatchRoute, &payoutsRoute} {
 		h.callSeconds.WithLabelValues(payoutRoute.name, string(client.CodeOverloaded))
 	}
 	h.setToken(token)
+	h.blindingSecrets.Store(new([]config.BlindingSecret))
 	return h
 }
 

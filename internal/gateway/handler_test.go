@@ -162,6 +162,15 @@ func wrapBatch(requests ...string) string {
 func TestServerGivesExactlyTheDocumentedResponses(t *testing.T) {
 	s := startServer(t, echoSigner{})
 	const bearer = "Bearer " + testToken
+	s.postBody("/v1/payouts/prepare", wrapPayouts(formatPayout("a"))).requireProblem(t, 503, client.CodeUnavailable, "no blinding secret")
+	s.setSecrets(firstSecret)
+	for _, path := range []string{"/v1/payouts", "/v1/payouts/prepare"} {
+		s.postBody(path, wrapPayouts(formatPayout("a"), "{}"))
+		s.postBody(path, `{"approvals":[]}`).requireProblem(t, 400, client.CodeInvalidRequest, "approvals")
+		s.sendRequest(http.MethodPost, path, "", nil)
+		s.postBody(path, wrapPayouts(strings.Repeat("{},", client.MaxBatchSize)+"{}")).requireProblem(t, 413, client.CodeTooLarge, "15000")
+		s.postWithTimeout(path).requireProblem(t, 408, client.CodeRequestTimeout, "in time")
+	}
 	for code, status := range map[client.Code]int{
 		"invalid_request": 400, "forbidden": 403, "unknown_key": 404, "not_found": 404,
 		"request_id_conflict": 409, "too_large": 413, "overloaded": 429, "unavailable": 503,
@@ -170,6 +179,7 @@ func TestServerGivesExactlyTheDocumentedResponses(t *testing.T) {
 		body := strings.Replace(validRequest, `"a"`, `"`+string(code)+`"`, 1)
 		s.postBody("/v1/sign", body).requireProblem(t, status, code, "newline")
 		s.postBody("/v1/sign-batch", wrapBatch(body, validRequest))
+		s.postBody("/v1/payouts", wrapPayouts(formatPayout(string(code))))
 		if status != http.StatusGone {
 			s.postBody("/v1/cancel", body).requireProblem(t, status, code, "newline")
 		}
@@ -196,6 +206,7 @@ func TestServerGivesExactlyTheDocumentedResponses(t *testing.T) {
 	full := startServer(t, echoSigner{})
 	full.handler.memory.limit, full.seenResponses = 0, s.seenResponses
 	full.sendRequest(http.MethodGet, "/v1/policy", bearer, nil).requireProblem(t, 429, client.CodeOverloaded, "memory")
+	full.postBody("/v1/payouts/prepare", "{}").requireProblem(t, 429, client.CodeOverloaded, "memory")
 	for _, item := range s.document.Paths.Map() {
 		for _, operation := range item.Operations() {
 			for status := range operation.Responses.Map() {

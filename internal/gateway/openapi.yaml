@@ -11,6 +11,68 @@ info:
 security:
   - token: []
 paths:
+  /v1/payouts:
+    post:
+      operationId: signPayouts
+      summary: Log and sign up to 15,000 private payouts
+      description: >-
+        The parties see only the IDs, the amount, the currency, the bank, pay_by and replaces.
+        Each receipt has the other fields in its instruction, and that of a replacement has replaced.
+        An error that concerns one payout fails only that payout. Repeating a payout returns a whole
+        receipt for the same log entry.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Payouts"}
+      responses:
+        "200":
+          description: One result for each payout, in request order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results]
+                properties:
+                  results:
+                    type: array
+                    items: {$ref: "#/components/schemas/Result"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "408": {$ref: "#/components/responses/RequestTimeout"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/payouts/prepare:
+    post:
+      operationId: preparePayouts
+      summary: Build the messages of private payouts, without signing them
+      description: >-
+        It asks no party and logs nothing. The messages are those that /v1/payouts would log
+        under the current blinding secret.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Payouts"}
+      responses:
+        "200":
+          description: One result for each payout, in request order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results]
+                properties:
+                  results:
+                    type: array
+                    items: {$ref: "#/components/schemas/Preparation"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "408": {$ref: "#/components/responses/RequestTimeout"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
   /v1/sign:
     post:
       operationId: sign
@@ -217,6 +279,84 @@ components:
         request_id: {$ref: "#/components/schemas/RequestID"}
         key_id: {$ref: "#/components/schemas/KeyID"}
         message: {$ref: "#/components/schemas/Message"}
+    Payouts:
+      type: object
+      additionalProperties: false
+      required: [payouts]
+      properties:
+        payouts:
+          type: array
+          minItems: 1
+          maxItems: 15000
+          items: {$ref: "#/components/schemas/Payout"}
+    Payout:
+      type: object
+      description: An empty string or null is an absent field. An address needs its town and its country.
+      additionalProperties: false
+      required: [request_id, key_id, amount, currency, executing_bank, scheme, debtor_name, debtor_account, beneficiary, account]
+      properties:
+        request_id: {$ref: "#/components/schemas/RequestID"}
+        key_id: {$ref: "#/components/schemas/KeyID"}
+        amount: {type: string, pattern: "^[0-9]+([.][0-9]+)?$", description: "In whole units, such as 12.50."}
+        currency: {type: string, pattern: "^[A-Z]{3}$"}
+        scheme: {type: string, enum: [sepa, general]}
+        executing_bank: {type: string, description: "The only bank that may pay, usually by its BIC."}
+        debtor_name: {type: string, maxLength: 140, description: "At most 70 characters for sepa, as for every name."}
+        debtor_account: {type: string, description: "An IBAN or, for general, an account number of up to 34 characters."}
+        beneficiary: {type: string, maxLength: 140}
+        account: {type: string, description: "The beneficiary's account, like debtor_account."}
+        reference: {type: string, maxLength: 140, description: "Unstructured remittance information."}
+        pay_by: {type: string, format: date, description: "The last day, in UTC, on which the bank may pay."}
+        replaces: {$ref: "#/components/schemas/RequestID"}
+        execution_date: {type: string, format: date}
+        end_to_end_id: {type: string, maxLength: 35}
+        creditor_reference: {type: string, maxLength: 35, description: "Structured remittance information, such as an RF reference. For sepa it excludes reference."}
+        creditor_reference_type: {type: string, maxLength: 35, description: "For example SCOR."}
+        bic: {type: string, maxLength: 11, description: "The beneficiary's bank."}
+        bank_code: {type: string, maxLength: 35, description: "The national code of the beneficiary's bank, for general."}
+        clearing_system: {type: string, maxLength: 5, description: "The kind of bank_code, such as USABA or GBDSC."}
+        purpose: {type: string, maxLength: 4}
+        category_purpose: {type: string, maxLength: 4}
+        service_level: {type: string, maxLength: 4}
+        local_instrument: {type: string, maxLength: 35}
+        charge_bearer: {type: string, enum: [DEBT, CRED, SHAR, SLEV]}
+        beneficiary_ultimate_name: {type: string, maxLength: 140}
+        beneficiary_street: {type: string, maxLength: 70}
+        beneficiary_building_number: {type: string, maxLength: 16}
+        beneficiary_postal_code: {type: string, maxLength: 16}
+        beneficiary_town: {type: string, maxLength: 35}
+        beneficiary_region: {type: string, maxLength: 35}
+        beneficiary_country: {type: string, maxLength: 2}
+        beneficiary_address_line_1: {type: string, maxLength: 70}
+        beneficiary_address_line_2: {type: string, maxLength: 70}
+        debtor_ultimate_name: {type: string, maxLength: 140}
+        debtor_street: {type: string, maxLength: 70}
+        debtor_building_number: {type: string, maxLength: 16}
+        debtor_postal_code: {type: string, maxLength: 16}
+        debtor_town: {type: string, maxLength: 35}
+        debtor_region: {type: string, maxLength: 35}
+        debtor_country: {type: string, maxLength: 2}
+        debtor_address_line_1: {type: string, maxLength: 70}
+        debtor_address_line_2: {type: string, maxLength: 70}
+        type: {type: string, enum: [custody/payout/v4], description: Permitted so that a payout's record can be sent as it is.}
+    Preparation:
+      type: object
+      description: Exactly one of payout and error.
+      additionalProperties: false
+      minProperties: 1
+      maxProperties: 1
+      properties:
+        payout:
+          type: object
+          additionalProperties: false
+          required: [request_id, key_id, message, instruction, instruction_salt]
+          properties:
+            request_id: {$ref: "#/components/schemas/RequestID"}
+            key_id: {$ref: "#/components/schemas/KeyID"}
+            message: {$ref: "#/components/schemas/Message"}
+            instruction: {type: string, format: byte}
+            instruction_salt: {type: string, format: byte}
+        error: {$ref: "#/components/schemas/Error"}
     Receipt:
       type: object
       additionalProperties: false
@@ -241,6 +381,15 @@ components:
           type: string
           description: The entry's index, inclusion proof and checkpoint, in the C2SP tlog-proof format.
           pattern: "^c2sp\\.org/tlog-proof@v1\\n"
+        instruction:
+          type: string
+          format: byte
+          description: The private fields of a payout of /v1/payouts, as canonical JSON. Only that route returns them.
+        instruction_salt:
+          type: string
+          format: byte
+          description: The 16 bytes that open the message's instruction_hash.
+        replaced: {$ref: "#/components/schemas/Receipt"}
     Allowances:
       type: array
       description: >-

@@ -70,11 +70,12 @@ func Run(ctx context.Context, configuration *config.Gateway, logger *slog.Logger
 	}
 	defer signer.Close()
 	handler := NewHandler(signer, configuration.Token, registry)
+	handler.blindingSecrets.Store(&configuration.BlindingSecrets)
 	process.HandleHangup(ctx, func() {
 		if err := reloadCredentials(certificates, handler); err != nil {
-			logger.Error("reload failed; the previous token and certificate stay in use", "error", err)
+			logger.Error("reload failed; the previous token, certificate and blinding secrets stay in use", "error", err)
 		} else {
-			logger.Info("reloaded the token and the certificate")
+			logger.Info("reloaded the token and the certificate", "blinding_secrets", len(*handler.blindingSecrets.Load()))
 		}
 	})
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
 	"time"
 
@@ -152,6 +153,9 @@ func (n *Network) startParties() error {
 	})
 	n.Gateway = n.newProcess("gateway", "gateway", n.buildCommand("gateway", n.directory.getGatewayConfigPath()), gatewayFile.AdminListenAddress)
 	if err := n.directory.replaceFiles(setup.GetConfigPath("", "gateway"), config.MarshalTOML(gatewayFile), gatewayDirectory); err != nil {
+		return err
+	}
+	if _, err := config.CreateBlindingSecret(n.directory.getPath(gatewayDirectory, config.BlindingFileName)); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	n.options.Logger.Info("starting seven parties", "origin", n.Genesis.Origin, "logs", n.directory.getPath(logDirectory))

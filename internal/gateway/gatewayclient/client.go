@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -169,16 +170,29 @@ func (c *Client) SignBatch(ctx context.Context, requests []client.Request) ([]cl
 	if err != nil {
 		return nil, client.Errorf(client.CodeInvalidRequest, "encode requests: %w", err)
 	}
+	return c.requestResults(ctx, "/v1/sign-batch", body, len(requests))
+}
+
+// SignPayouts calls POST /v1/payouts. Each request has a version 4 record in place of its message.
+func (c *Client) SignPayouts(ctx context.Context, requests []client.Request) ([]client.Result, error) {
+	records := make([][]byte, len(requests))
+	for position, request := range requests {
+		records[position] = request.Message
+	}
+	return c.requestResults(ctx, "/v1/payouts", slices.Concat([]byte(`{"payouts":[`), bytes.Join(records, []byte(",")), []byte("]}")), len(requests))
+}
+
+func (c *Client) requestResults(ctx context.Context, path string, body []byte, expectedCount int) ([]client.Result, error) {
 	var response struct {
 		Results []client.Result `json:"results"`
 	}
-	if err := c.sendRequest(ctx, http.MethodPost, "/v1/sign-batch", body, func(input io.Reader) error {
+	if err := c.sendRequest(ctx, http.MethodPost, path, body, func(input io.Reader) error {
 		return json.UnmarshalRead(input, &response)
 	}); err != nil {
 		return nil, err
 	}
-	if len(response.Results) != len(requests) {
-		return nil, client.Errorf(client.CodeUnavailable, "gateway returned %d results, expected %d", len(response.Results), len(requests))
+	if len(response.Results) != expectedCount {
+		return nil, client.Errorf(client.CodeUnavailable, "gateway returned %d results, expected %d", len(response.Results), expectedCount)
 	}
 	for position, result := range response.Results {
 		if (result.Receipt == nil) == (result.Err == nil) {

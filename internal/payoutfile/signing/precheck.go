@@ -56,7 +56,7 @@ func (r *signingRun) checkRow(ctx context.Context, row *batchRow, payout *receip
 			return err
 		}
 		if err == nil {
-			err = checkFirstPayout(first, payout)
+			err = payout.CheckReplacesMessage(first.Message)
 		}
 		row.replaced, row.replacedErr = first, nil
 		if err != nil {
@@ -95,18 +95,6 @@ func (r *signingRun) getReplacedError() error {
 	}
 	return fmt.Errorf("%d replacements are signed and their receipts are saved, but without the field replaced, which a bank needs; "+
 		"if the first payout is archived, add its receipt to that line of the output as the field replaced, and run the same command again\n%w", r.withoutReplaced.Count, &r.withoutReplaced)
-}
-
-// checkFirstPayout returns an error if every bank would reject replacement.
-func checkFirstPayout(signed *receipt.Receipt, replacement *receipt.Payout) error {
-	first, err := receipt.ParsePayout(signed.Message)
-	if err != nil {
-		return err
-	}
-	if first.ExecutingBank != "" && replacement.ExecutingBank != "" && !first.NamesBank(replacement.ExecutingBank) {
-		return fmt.Errorf("the first payout has executing_bank %.64q, and only that bank knows whether it is paid", first.ExecutingBank)
-	}
-	return replacement.CheckReplaces(&first)
 }
 
 // checkSameDebt returns an error if nothing relates replacement to the first payout. A bank pays one
