@@ -3,7 +3,10 @@ package examples
 
 import _ "embed"
 
-// PayoutsCSV is a sample payout file for the keys key-0 to key-9 and the bank BANKDEFF.
+// DebtorAccount is the account that the payouts of PayoutsCSV debit.
+const DebtorAccount = "DE02120300000000202051"
+
+// PayoutsCSV is a sample file of private payouts for the keys key-0 to key-9 and the bank BANKDEFF.
 // Its accounts are invented.
 //
 //go:embed payouts.csv

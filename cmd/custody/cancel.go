@@ -8,6 +8,7 @@ import (
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/payoutfile"
+	"github.com/purlane/custody/internal/payoutfile/signing"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -87,7 +88,11 @@ func (c *cancelCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer gateway.Close()
-	result, err := gateway.CancelRequest(ctx, request.Request)
+	sent, isPrivate := request.Request, receipt.IsPrivate(request.Message)
+	if isPrivate {
+		sent.Message = nil // Only the gateway can compare a record with a hash, as below.
+	}
+	result, err := gateway.CancelRequest(ctx, sent)
 	if problem := client.AsError(err); err != nil && problem.Code == client.CodeRequestIDConflict {
 		if problem.LoggedRequestID != "" {
 			return fmt.Errorf("request_id %q is a UUID that is logged in the spelling %q, so nothing is decided and the payout must not be issued again; "+
@@ -99,12 +104,15 @@ func (c *cancelCommand) Run(ctx context.Context) error {
 		// The logged request has a receipt, which proves the message that is compared.
 		result, err = gateway.CancelRequest(ctx, client.Request{RequestID: request.RequestID, KeyID: problem.LoggedKeyID, Message: problem.LoggedMessage})
 	}
-	switch {
-	case err != nil || verifier == nil:
-	case result.Receipt != nil:
-		err = verifier.Verify(result.Receipt)
-	default:
-		err = verifier.VerifyCancellation(result.Cancellation)
+	if err == nil {
+		err = verifyCancelResult(verifier, result)
+	}
+	if err == nil && isPrivate && result.Receipt != nil && result.Receipt.KeyID == request.KeyID {
+		var whole *receipt.Receipt
+		if whole, err = signing.FetchWholeReceipt(ctx, gateway, request.Request); whole != nil {
+			result.Receipt = whole
+			err = verifyCancelResult(verifier, result)
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("request_id %q is not known to be cancelled, so do not issue the payout under a new ID: %w", c.RequestID, err)
@@ -117,6 +125,17 @@ func (c *cancelCommand) Run(ctx context.Context) error {
 	}
 	fmt.Fprintf(os.Stderr, "request_id %q is cancelled by log entry %d, and will never be signed\n", c.RequestID, result.Cancellation.Proof.Index)
 	return nil
+}
+
+// verifyCancelResult trusts the gateway if verifier is nil.
+func verifyCancelResult(verifier *receipt.Verifier, result client.CancelResult) error {
+	switch {
+	case verifier == nil:
+		return nil
+	case result.Receipt != nil:
+		return verifier.Verify(result.Receipt)
+	}
+	return verifier.VerifyCancellation(result.Cancellation)
 }
 
 // reportUnreadConflict takes an empty loggedKeyID for another key that the parties did not name.
@@ -137,8 +156,8 @@ func reportUnreadConflict(request client.Request, loggedKeyID string) error {
 
 // reportSigned prints signed unless it is evidently not the receipt of request.
 func reportSigned(request expectedRequest, signed *receipt.Receipt) error {
-	relation := payoutfile.ComparePayouts(request.Message, signed.Message)
-	difference := receipt.DescribeDifference(request.Message, payoutfile.NormalizeMessage(signed.Message))
+	relation := payoutfile.ComparePayouts(request.Message, signed.BuildRecord())
+	difference := receipt.DescribeDifference(request.Message, payoutfile.NormalizeMessage(signed.BuildRecord()))
 	switch {
 	case request.Message == nil && signed.KeyID != request.KeyID:
 		return fmt.Errorf("request_id %q is logged with key_id %q, expected %q, and its message was not compared with yours; "+

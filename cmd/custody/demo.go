@@ -25,7 +25,7 @@ type demoCommand struct{}
 
 func (*demoCommand) Help() string {
 	return "Starts seven parties and a gateway on free ports of 127.0.0.1, in a temporary directory. " +
-		"It then runs `custody sign` on a sample payout file, `custody verify`, `custody audit` and `custody bank accept`, and removes everything."
+		"It then runs `custody sign` on a sample file of private payouts, `custody verify`, `custody audit` and `custody bank accept`, and removes everything."
 }
 
 func (*demoCommand) Run(ctx context.Context, logger *slog.Logger) (err error) {
@@ -58,7 +58,7 @@ func (*demoCommand) Run(ctx context.Context, logger *slog.Logger) (err error) {
 	if err := os.WriteFile(filepath.Join(directory, "payouts.csv"), examples.PayoutsCSV, 0o600); err != nil {
 		return err
 	}
-	if err := os.WriteFile(filepath.Join(directory, "bank-keys.txt"), fmt.Appendf(nil, "key-{0..%d}\n", demoKeyCount-1), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(directory, "bank-keys.txt"), fmt.Appendf(nil, "key-{0..%d} debits %s\n", demoKeyCount-1, examples.DebtorAccount), 0o600); err != nil {
 		return err
 	}
 	for _, arguments := range [][]string{
@@ -72,7 +72,7 @@ func (*demoCommand) Run(ctx context.Context, logger *slog.Logger) (err error) {
 			return err
 		}
 	}
-	fmt.Println("\nEvery payout has a verified receipt, the log is sound, and the bank has accepted each payout once. For a cluster that stays up, run: custody dev --dir DIR")
+	fmt.Println("\nEvery payout has a verified receipt, the log is sound, and the bank has accepted each payout once. No party has seen a payee. For a cluster that stays up, run: custody dev --dir DIR")
 	return nil
 }
 

@@ -47,9 +47,9 @@ type signCommand struct {
 	Format        payoutFileFlags `embed:""`
 	RetryTimeout  time.Duration   `help:"How long to retry while the service is overloaded or unavailable." default:"30s"`
 	SkipVoidCheck bool            `help:"Do not ask the public log whether the rows are void. Exit code 0 then does not mean that a bank will pay them."`
-	DryRun        bool            `help:"Validate the file and print its messages, without signing. With --policy, also check its keys and limits against the public log."`
+	DryRun        bool            `help:"Validate the file and print its payouts, without signing. With --policy, also check its keys and limits against the public log."`
 	Submitter     string          `help:"With --dry-run and --policy, also check this submitter's grants, prefix and limits." placeholder:"SUBMITTER"`
-	File          string          `arg:"" help:"CSV or JSON Lines with the fields request_id, key_id, amount, currency, beneficiary and reference, and optionally account, executing_bank, pay_by and replaces. Other columns need --profile."`
+	File          string          `arg:"" help:"CSV or JSON Lines with the fields request_id, key_id, amount, currency, beneficiary and reference, and optionally account, executing_bank, pay_by and replaces. With the column scheme, and debtor_name and debtor_account, the parties see no payee. Other columns need --profile."`
 }
 
 func (c *signCommand) Run(ctx context.Context) error {

@@ -96,6 +96,10 @@ func (v *validator) checkLineEnd(r *checkedRow) {
 			return r.payout.Account == ""
 		case fieldAccount:
 			return !account.IsIBAN(r.payout.Account)
+		case fieldScheme:
+			return false // No scheme is the start of another.
+		case fieldDebtorAccount:
+			return !account.IsIBAN(r.payout.DebtorAccount)
 		case fieldPayBy:
 			_, longerErr := parseDate(value + "0")
 			return value == "" || longerErr == nil

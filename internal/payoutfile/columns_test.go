@@ -54,7 +54,6 @@ func TestColumnThatIsNotUnderstoodIsRefused(t *testing.T) {
 				formatFile("Status", "Approved?"), formatFile("Payment Status", "Not Paid"), formatFile("Dr/Cr", "C", "C"), formatFile("Type", "Debit", "Credit"),
 				jsonRowStart + `"request_id":"a","approved":true}` + "\n" + jsonRowStart + `"request_id":"b"}`,
 			}),
-		"asks for a payment scheme": {formatFile("scheme", "sepa")},
 	})
 }
 

@@ -4,19 +4,24 @@ import (
 	"bytes"
 
 	"github.com/purlane/custody/internal/account"
+	"github.com/purlane/custody/internal/scheme"
 	"github.com/purlane/custody/receipt"
 )
 
-// NormalizeMessage returns the message that a payout file gives for a row with the fields of
-// message. A backend may sign text that the reader of payout files normalizes, such as a
+// NormalizeMessage returns the record that a payout file gives for a row with the fields of
+// message, which is a record too. A backend may sign text that the reader of payout files normalizes, such as a
 // decomposed accent, so a logged message must pass through here before it is compared with a
 // row. A field that no row could have stays as it is, and so does an opaque message.
 func NormalizeMessage(message []byte) []byte {
-	payout, err := receipt.ParsePayout(message)
+	payout, err := receipt.ParseRecord(message)
 	if err != nil {
 		return message
 	}
-	for _, text := range []*string{&payout.Beneficiary, &payout.Reference, &payout.Account, &payout.ExecutingBank} {
+	texts := []*string{&payout.Beneficiary, &payout.Reference, &payout.Account, &payout.ExecutingBank}
+	if details := payout.ListDetails(); payout.Scheme != "" {
+		texts = append(texts, details[:]...)
+	}
+	for _, text := range texts {
 		if normalized, err := normalizeText(*text); err == nil {
 			*text = normalized
 		}
@@ -24,7 +29,10 @@ func NormalizeMessage(message []byte) []byte {
 	if normalized, err := account.Normalize(payout.Account); err == nil {
 		payout.Account = normalized
 	}
-	normalized, err := payout.BuildMessage()
+	if payout.Scheme != "" {
+		scheme.Normalize(&payout)
+	}
+	normalized, err := payout.BuildRecord()
 	if err != nil {
 		return message
 	}
@@ -54,13 +62,16 @@ func ComparePayouts(expected, logged []byte) Relation {
 	if bytes.Equal(expected, logged) || bytes.Equal(expected, normalized) {
 		return RelationSame
 	}
-	row, rowErr := receipt.ParsePayout(expected)
-	signed, signedErr := receipt.ParsePayout(normalized)
+	row, rowErr := receipt.ParseRecord(expected)
+	signed, signedErr := receipt.ParseRecord(normalized)
 	if rowErr != nil || signedErr != nil {
 		return RelationUndecided
 	}
 	if signed.Amount != row.Amount || signed.Account != row.Account && account.IsIBAN(signed.Account) && account.IsIBAN(row.Account) {
 		return RelationOtherPayout
+	}
+	if signed.LacksInstruction() {
+		return RelationUndecided // Two salts, or two spellings of one payee, also give two hashes.
 	}
 	signed.PayBy = row.PayBy
 	if signed.Account == "" {

@@ -62,7 +62,7 @@ func countValues(record []recordCell) int { return len(record) - countCells(reco
 // names. Failing that, it returns those of the most similar record, whose names serve only for the error and the draft profile.
 func (r *csvReader) findHeader() (bestLine int, bestSeparator rune) {
 	sufficientCount := len(r.profile.columns)
-	if r.profile == standardProfile {
+	if r.profile.isStandard {
 		sufficientCount = minHeaderSize
 	}
 	bestScore := 0
@@ -185,7 +185,7 @@ func (r *csvReader) readRow() (row, error) {
 		}
 		result := r.buildRow(number, record)
 		result.isUnterminated = !strings.ContainsAny(r.lastLine[len(r.lastLine)-1:], "\r\n") && !record[len(record)-1].isQuoted
-		if id := result.cells[0].column; r.profile == standardProfile && id != nil && record[id.position-1].hasHiddenPadding {
+		if id := result.cells[0].column; r.profile.isStandard && id != nil && record[id.position-1].hasHiddenPadding {
 			r.paddedRequestIDs = append(r.paddedRequestIDs, strings.TrimFunc(record[id.position-1].text, isPadding))
 		}
 		return result, nil

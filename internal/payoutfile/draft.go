@@ -55,12 +55,12 @@ func (l *layout) proposeColumns(f field) (columns []*column) {
 // addDraft appends a profile for the file to err, unless the user gave one. The draft does not load
 // before the user has named the request ID's column, and has decided on each other column that has values and no harmless name.
 func (l *layout) addDraft(err error) error {
-	if l.profile != standardProfile {
+	if !l.profile.isStandard {
 		return err
 	}
 	var fields, requirements strings.Builder
 	var ignored, listedKeys []string
-	for f := range fieldCount {
+	for f := range l.profile.fieldCount {
 		var names []string
 		for _, c := range l.proposeColumns(f) {
 			names, listedKeys = append(names, "{"+strings.NewReplacer("{", "", "}", "").Replace(c.name)+"}"), append(listedKeys, simplifyName(c.name))
@@ -70,7 +70,7 @@ func (l *layout) addDraft(err error) error {
 			fmt.Fprintf(&fields, "%s = %s\n", fieldNames[f], quoteTexts(strings.Join(names, " ")))
 		case f == fieldRequestID:
 			fields.WriteString("request_id = \"\" # the column with each payout's own permanent ID; a file without request IDs cannot be signed\n")
-		case f <= fieldExecutingBank:
+		case f <= fieldExecutingBank || f.isRequiredByScheme():
 			fmt.Fprintf(&fields, "%s = \"\" # \"{COLUMN}\", or the value of every row\n", fieldNames[f])
 		}
 	}

@@ -67,7 +67,7 @@ func (r *jsonReader) addMember(result *row, member *column, value json.RawMessag
 	}
 	if member.index >= 0 {
 		// A number has a decimal point, whatever --decimal-separator says. Some programs write false for a missing value.
-		isLiteral := len(member.fields) == 0 || isNumber(text) && r.profile != standardProfile && r.options.DecimalSeparator != DecimalComma
+		isLiteral := len(member.fields) == 0 || isNumber(text) && !r.profile.isStandard && r.options.DecimalSeparator != DecimalComma
 		name := r.profile.columns[member.index].name
 		if result.cells[member.index].column != nil {
 			return &RowError{Line: r.line, Field: name, Cause: errors.New("field occurs twice")}

@@ -115,7 +115,7 @@ func (l *layout) addColumn(name string, position int) (*column, error) {
 	c := &column{name: cleanText(name), foldedName: lint.FoldName(name), position: position, index: l.profile.findColumn(name)}
 	key := simplifyName(name)
 	c.isIgnored = slices.ContainsFunc(slices.Concat(l.profile.ignored, l.options.IgnoredColumns), func(ignored string) bool { return simplifyName(ignored) == key })
-	if c.isIgnored && c.index >= 0 && l.profile != standardProfile {
+	if c.isIgnored && c.index >= 0 && !l.profile.isStandard {
 		return nil, fmt.Errorf("the column %.64q is ignored, but the profile uses it in fields or require", c.name)
 	} else if c.isIgnored {
 		c.index = -1
@@ -163,7 +163,7 @@ func (l *layout) checkColumns() (err error) {
 		}
 	}
 	for _, c := range l.columns {
-		if l.profile != standardProfile && c.isUnexplained() && (c.name != "" || c.valueCount > 0) {
+		if !l.profile.isStandard && c.isUnexplained() && (c.name != "" || c.valueCount > 0) {
 			unlisted = append(unlisted, c.name)
 		}
 	}

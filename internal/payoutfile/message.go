@@ -1,4 +1,5 @@
-// Package payoutfile reads payout files, and turns each row into one canonical message.
+// Package payoutfile reads payout files, and turns each row into one canonical record,
+// which is its message unless the file has a scheme.
 //
 // A reader splits CSV or JSON Lines into cells, and a Profile says which cells make up each field.
 // An error means that a row has no message, or has more than one. An objection means that the file
@@ -12,6 +13,7 @@ package payoutfile
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -37,17 +39,26 @@ const (
 	fieldExecutingBank
 	fieldPayBy
 	fieldReplaces
-	fieldCount
+	// fieldScheme is the first of the fields of receipt.Details, which only a private payout has.
+	fieldScheme
+	fieldDebtorName
+	fieldDebtorAccount
+	fieldCount = fieldScheme + receipt.DetailCount
 
 	// requiredFieldCount counts the leading fields, which a file without a profile must have.
 	requiredFieldCount = int(fieldAccount)
 )
 
-var fieldNames = [fieldCount]string{"request_id", "key_id", "amount", "currency", "beneficiary", "reference", "account", "executing_bank", "pay_by", "replaces"}
+var fieldNames = func() [fieldCount]string {
+	details := receipt.ListDetailNames()
+	return [fieldCount]string(append([]string{"request_id", "key_id", "amount", "currency", "beneficiary", "reference", "account", "executing_bank", "pay_by", "replaces"}, details[:]...))
+}()
+
+var fieldExecutionDate = field(slices.Index(fieldNames[:], "execution_date"))
 
 // fieldsByName is keyed by the result of lint.FoldName.
 var fieldsByName = func() map[string]field {
-	fields := map[string]field{"payingbank": fieldExecutingBank, "paybydate": fieldPayBy}
+	fields := map[string]field{"payingbank": fieldExecutingBank, "paybydate": fieldPayBy, "debtoriban": fieldDebtorAccount}
 	for f, name := range fieldNames {
 		fields[lint.FoldName(name)] = field(f)
 	}
@@ -58,6 +69,10 @@ var fieldsByName = func() map[string]field {
 	}
 	return fields
 }()
+
+func (f field) isRequiredByScheme() bool {
+	return f == fieldAccount || f == fieldExecutingBank || fieldScheme <= f && f <= fieldDebtorAccount
+}
 
 // findField returns the field with name as an index, or -1.
 func findField(name string) int {
@@ -71,7 +86,7 @@ func findField(name string) int {
 func (l *layout) parsePayout(r *row, amounts *amountParser) (parsed receipt.Payout, problems []*RowError) {
 	for index, expected := range l.profile.columns {
 		switch c := r.cells[index]; {
-		case c.column == nil && !expected.isOptional && l.profile == standardProfile:
+		case c.column == nil && !expected.isOptional && l.profile.isStandard:
 			return parsed, []*RowError{{Line: r.line, Field: expected.name, Cause: errors.New("field is missing")}}
 		case !expected.permitsValue(c.value):
 			problems = append(problems, &RowError{Line: r.line, Cause: fmt.Errorf("the column %.64q has %.40q, but the profile requires one of %.40q", expected.name, c.value, expected.permittedValues)})
@@ -79,12 +94,18 @@ func (l *layout) parsePayout(r *row, amounts *amountParser) (parsed receipt.Payo
 	}
 	var values [fieldCount]string
 	var errs [fieldCount]error
-	for f := range fieldCount {
+	for f := range l.profile.fieldCount {
 		values[f], errs[f] = l.parseField(r, f)
+		if errs[f] == nil && values[f] == "" && l.profile.isPrivate() && f.isRequiredByScheme() {
+			errs[f] = errors.New("value is empty, but every row of a file with a scheme needs one")
+		}
 	}
 	parsed = receipt.Payout{
 		RequestID: values[fieldRequestID], KeyID: values[fieldKeyID], Beneficiary: values[fieldBeneficiary], Reference: values[fieldReference],
 		Account: values[fieldAccount], ExecutingBank: values[fieldExecutingBank], PayBy: values[fieldPayBy], Replaces: values[fieldReplaces],
+	}
+	if l.profile.isPrivate() {
+		setDetails(&parsed, &values)
 	}
 	if c := l.getOnlyColumn(r, fieldAccount); errs[fieldAccount] == nil && parsed.Account != "" && c.hasAccounts && strings.Contains(c.foldedName, "iban") && !account.IsIBAN(parsed.Account) {
 		errs[fieldAccount] = fmt.Errorf("%.64q is not an IBAN; name the column account if it holds other account numbers", parsed.Account)
@@ -154,6 +175,9 @@ func (l *layout) fillTemplate(r *row, f field) (string, error) {
 
 // parseField also reads, once the user has accepted it, a value that only a backend can have signed.
 func (l *layout) parseField(r *row, f field) (string, error) {
+	if t := &l.profile.fields[f]; f >= fieldScheme && t.isOneColumn() && r.cells[t.columns[0]].value == "" {
+		return "", nil // Most files have few of these columns.
+	}
 	text, err := l.fillTemplate(r, f)
 	if err != nil {
 		return "", err
@@ -194,9 +218,9 @@ func parseValue(f field, text string) (string, error) {
 			return code, nil
 		}
 		return "", fmt.Errorf("%.40q is not a current ISO 4217 code, such as EUR", value)
-	case fieldAccount:
+	case fieldAccount, fieldDebtorAccount:
 		return account.Normalize(value)
-	case fieldPayBy:
+	case fieldPayBy, fieldExecutionDate:
 		return parseDate(value)
 	default:
 		return value, nil

@@ -26,7 +26,9 @@ func (v *validator) findObjections(r *checkedRow) {
 		part, _ := normalizeText(strings.TrimFunc(r.cells[index].value, isPadding))
 		v.addObjection(r, fieldRequestID, part, lint.CheckRequestID(part))
 	}
-	if payout.Account != "" {
+	if payout.Scheme != "" {
+		v.checkInstruction(r)
+	} else if payout.Account != "" {
 		v.checkAccount(r)
 	} else if lint.IsTotalsLabel(payout.Beneficiary) && !strings.Contains(strings.TrimPrefix(strings.ToLower(payout.Beneficiary), "grand "), " ") {
 		v.addObjection(r, fieldBeneficiary, payout.Beneficiary, errTotalsRow)
@@ -128,7 +130,9 @@ func (v *validator) findColumnObjections() (excludesRows bool, err error) {
 		case verdict == lint.ColumnPasses:
 			continue
 		case c.foldedName == "scheme":
-			advice = "it asks for a payment scheme, which this version cannot sign"
+			// Read without its scheme, a logged row would be sent to the parties with its payee.
+			verdict = lint.ColumnExcludesRows
+			advice = "a scheme makes every row a private payout, so give each row one, from the first on, or pass --ignore-column " + quoteArgument(c.name)
 		case verdict != lint.ColumnIsUnknown:
 			advice = "it looks like a field, a status or a unit, so a profile must use it, or list its values that permit payment"
 		case c.mayCompleteAccount:

@@ -25,7 +25,13 @@ type Profile struct {
 	// columns holds those that fields or require name. A row keeps their cells in this order.
 	columns []profileColumn
 	ignored []string
+	// fieldCount counts the leading fields that a row has.
+	fieldCount field
+	// isStandard means that the columns have the fields' names.
+	isStandard bool
 }
+
+func (p *Profile) isPrivate() bool { return p.fieldCount > fieldScheme }
 
 type profileColumn struct {
 	// key is the result of simplifyName for name.
@@ -51,15 +57,17 @@ type template struct {
 	columns []int
 }
 
-// standardProfile reads a file whose columns have the fields' names.
-var standardProfile = func() *Profile {
-	profile := new(Profile)
-	for f, name := range fieldNames {
+// standardProfile reads a file whose columns have the fields' names, and that has no scheme.
+var standardProfile = newStandardProfile(fieldScheme)
+
+func newStandardProfile(count field) *Profile {
+	profile := &Profile{fieldCount: count, isStandard: true}
+	for f, name := range fieldNames[:count] {
 		profile.fields[f] = template{texts: []string{"", ""}, columns: []int{f}}
 		profile.columns = append(profile.columns, profileColumn{name: name, isOptional: f >= requiredFieldCount})
 	}
 	return profile
-}()
+}
 
 // ReadProfile parses a profile in TOML.
 func ReadProfile(input io.Reader) (*Profile, error) {
@@ -86,14 +94,19 @@ func ReadProfile(input io.Reader) (*Profile, error) {
 	if document.Version != profileVersion {
 		return nil, fmt.Errorf("version is %d, expected %d", document.Version, profileVersion)
 	}
-	profile := &Profile{ignored: document.Ignore}
+	profile := &Profile{ignored: document.Ignore, fieldCount: fieldScheme}
+	if !isBlank(document.Fields[fieldNames[fieldScheme]]) {
+		profile.fieldCount = fieldCount
+	}
 	var errs []error
 	for _, name := range slices.Sorted(maps.Keys(document.Fields)) {
-		if !slices.Contains(fieldNames[:], name) {
+		if f := field(slices.Index(fieldNames[:], name)); f >= profile.fieldCount && !isBlank(document.Fields[name]) {
+			errs = append(errs, fmt.Errorf("fields.%s needs fields.scheme, since only a private payout has that field", name))
+		} else if f < 0 {
 			errs = append(errs, fmt.Errorf("%.64q is no field that this version can sign, expected one of %s; ignore must precede [fields]", name, strings.Join(fieldNames[:], ", ")))
 		}
 	}
-	for f, name := range fieldNames {
+	for f, name := range fieldNames[:profile.fieldCount] {
 		if err := profile.addField(field(f), strings.TrimSpace(document.Fields[name])); err != nil {
 			errs = append(errs, fmt.Errorf("fields.%s: %w", name, err))
 		}
@@ -110,8 +123,10 @@ func ReadProfile(input io.Reader) (*Profile, error) {
 
 // findColumn returns the index in p.columns, or -1.
 func (p *Profile) findColumn(name string) int {
-	if p == standardProfile {
-		return findField(name)
+	if index := findField(name); p.isStandard && index < int(p.fieldCount) {
+		return index
+	} else if p.isStandard {
+		return -1
 	}
 	name = simplifyName(name)
 	return slices.IndexFunc(p.columns, func(column profileColumn) bool { return column.key == name })
@@ -146,6 +161,9 @@ func (p *Profile) addField(f field, text string) error {
 	case f == fieldAccount && slices.ContainsFunc(strings.Split(text, "|"), func(choice string) bool { return choice != text && !strings.Contains(choice, "{") }):
 		return fmt.Errorf("%.80q has an alternative without a column", text)
 	case len(t.columns) == 0 && f != fieldRequestID:
+		if isBlank(text) && p.isPrivate() && f.isRequiredByScheme() {
+			return errors.New("a profile with a scheme needs this field")
+		}
 		_, err := parseValue(f, text)
 		return err
 	}

@@ -44,6 +44,18 @@ func decodeText(input io.Reader) io.Reader {
 // row that is not empty, or io.EOF. Reading can continue after a *RowError, and after no other error.
 func newRowReader(input io.Reader, l *layout) (readRow func() (row, error), err error) {
 	text := bufio.NewReaderSize(decodeText(input), MaxRowSize)
+	if l.profile.isStandard {
+		isPrivate, err := hasScheme(text, l.options)
+		if err != nil {
+			return nil, err
+		} else if isPrivate {
+			l.profile = privateProfile
+		}
+	}
+	return selectRowReader(text, l)
+}
+
+func selectRowReader(text *bufio.Reader, l *layout) (readRow func() (row, error), err error) {
 	start, err := text.Peek(formatProbeSize)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err

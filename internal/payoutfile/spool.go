@@ -19,7 +19,7 @@ const spoolHeaderSize = 20
 
 var hashSeed = maphash.MakeSeed()
 
-// Row is a validated row.
+// Row is a validated row. Its Message is its record, which no party may see if the row has a scheme.
 type Row struct {
 	client.Request
 	Line int

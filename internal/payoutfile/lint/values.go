@@ -42,7 +42,7 @@ const maxShortNumberLength = 9
 // CheckCell refuses a value of the named field, which must not be empty, that a program has
 // replaced or wrapped. It repairs none: a changed request ID would be paid a second time.
 func CheckCell(field, value string) error {
-	isIdentifier := field == "request_id" || field == "replaces" || field == "account"
+	isIdentifier := slices.Contains([]string{"request_id", "replaces", "account", "debtor_account", "bank_code", "end_to_end_id", "creditor_reference"}, field)
 	switch first := value[0]; {
 	case (first == '#' || strings.HasPrefix(value, "Err:")) && errorValueSyntax().MatchString(value):
 		return fmt.Errorf("%.40q is a spreadsheet error value; correct the cell and export the file again", value)

@@ -99,7 +99,7 @@ func (r *signingRun) signBatch(ctx, callCtx context.Context, b *batch) error {
 }
 
 // restoreReceipts takes the intact receipts of the old output file. A row whose
-// receipt is damaged, or lacks the receipt that it replaces, is sent again.
+// receipt is damaged, or lacks its instruction or the receipt that it replaces, is sent again.
 func (r *signingRun) restoreReceipts(b *batch) error {
 	rows := slices.DeleteFunc(slices.Clone(b.rows), func(row *batchRow) bool { return row.oldLine.length == 0 })
 	receipts := make([]*receipt.Receipt, len(rows))
@@ -114,7 +114,7 @@ func (r *signingRun) restoreReceipts(b *batch) error {
 		}
 	}
 	for i, err := range r.output.verifyReceipts(receipts) {
-		if err == nil && !lacksReplaced(receipts[i]) {
+		if err == nil && !isIncomplete(receipts[i]) {
 			rows[i].receipt, rows[i].isAlreadySigned = receipts[i], true
 		}
 	}
@@ -131,7 +131,7 @@ func (r *signingRun) sendRows(ctx, callCtx context.Context, rows []*batchRow) er
 	for i, row := range rows {
 		requests[i] = row.Request
 	}
-	results, err := r.options.Signer.SignBatch(callCtx, requests)
+	results, err := r.signRequests(callCtx, requests)
 	switch problem := client.AsError(err); {
 	case err == nil:
 		return r.recordResults(rows, results)
@@ -171,7 +171,7 @@ func (r *signingRun) recordResults(rows []*batchRow, results []client.Result) (e
 		errs = r.options.Verifier.VerifyBatch(receipts)
 	}
 	for i, row := range signedRows {
-		if receipts[i].RequestID != row.RequestID || !row.HasContent(receipts[i].KeyID, receipts[i].Message) {
+		if receipts[i].RequestID != row.RequestID || !row.HasContent(receipts[i].KeyID, receipts[i].BuildRecord()) {
 			errs[i] = errors.New("it has another request_id, key_id or message than the row")
 		}
 		if errs[i] != nil {

@@ -11,7 +11,7 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
-// PrintMessages validates the payout file at path, then writes the message of each row to
+// PrintMessages validates the payout file at path, then writes the record of each row to
 // output, one a line. It signs nothing. It refuses a file with objections, and a row that
 // is past its pay_by date, since it does not know which rows are signed.
 func PrintMessages(ctx context.Context, path string, options payoutfile.ReadOptions, output io.Writer) (*payoutfile.Summary, error) {

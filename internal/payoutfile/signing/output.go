@@ -48,8 +48,8 @@ type payee struct {
 	amount      receipt.Amount
 }
 
-func parsePayee(message []byte) payee {
-	parsed, _ := receipt.ParsePayout(message) // The zero value matches no row.
+func parsePayee(record []byte) payee {
+	parsed, _ := receipt.ParseRecord(record) // The zero value matches no row.
 	return payee{parsed.Beneficiary, parsed.Amount}
 }
 
@@ -103,16 +103,16 @@ func (f *receiptFile) indexOldReceipt(line []byte, offset int64) error {
 	case err != nil:
 		return fmt.Errorf("was not checked: %w", err)
 	case row == nil:
-		f.orphans[parsePayee(old.Message)] = old.RequestID
+		f.orphans[parsePayee(old.BuildRecord())] = old.RequestID
 		return nil
-	case !row.HasContent(old.KeyID, old.Message):
+	case !mayBeReceiptOf(row, &old):
 		return fmt.Errorf("is a receipt for request_id %q, which conflicts with the content of line %d of the payout file; that payout is signed, so restore the row", old.RequestID, row.Line)
 	case f.firstOld != nil && getOrigin(f.firstOld) != getOrigin(&old):
 		return errors.New("is a receipt of another log than the lines before it")
 	}
 	f.firstOld = cmp.Or(f.firstOld, &old)
 	// Equal rows have a line each, and a damaged one must not displace an intact one.
-	if _, isRepeated := f.oldLines[row.Offset]; !isRepeated || f.verifyReceipts([]*receipt.Receipt{&old})[0] == nil && !lacksReplaced(&old) {
+	if _, isRepeated := f.oldLines[row.Offset]; !isRepeated || f.verifyReceipts([]*receipt.Receipt{&old})[0] == nil && !isIncomplete(&old) {
 		f.oldLines[row.Offset] = lineRange{offset, int64(len(line))}
 	}
 	return nil
@@ -126,8 +126,20 @@ func (f *receiptFile) verifyReceipts(receipts []*receipt.Receipt) []error {
 	return f.verifier.VerifyBatch(receipts)
 }
 
-func lacksReplaced(r *receipt.Receipt) bool {
-	return r.Replaced == nil && receipt.IsReplacement(r.Message)
+// mayBeReceiptOf compares only the message's own members if old has no valid instruction. Such a receipt is fetched again.
+func mayBeReceiptOf(row *payoutfile.Row, old *receipt.Receipt) bool {
+	record := old.BuildRecord()
+	if logged, err := receipt.ParsePayout(record); err == nil && logged.LacksInstruction() && receipt.IsPrivate(row.Message) {
+		expected, _ := receipt.ParseRecord(row.Message) // The reader has built it.
+		expected.BlindingID, expected.InstructionHash = logged.BlindingID, logged.InstructionHash
+		message, err := expected.BuildMessage()
+		return err == nil && bytes.Equal(message, old.Message)
+	}
+	return row.HasContent(old.KeyID, record)
+}
+
+func isIncomplete(r *receipt.Receipt) bool {
+	return r.Replaced == nil && receipt.IsReplacement(r.Message) || r.Instruction == nil && receipt.IsPrivate(r.Message)
 }
 
 func getOrigin(r *receipt.Receipt) string {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -33,7 +34,7 @@ func (r *signingRun) checkRows(ctx context.Context, rows []*batchRow) error {
 		if row.isChecked || row.isAnswered() || !r.isLookupOnly && !bytes.Contains(row.Message, []byte(`"pay_by":`)) && !receipt.IsReplacement(row.Message) {
 			continue
 		}
-		payout, err := receipt.ParsePayout(row.Message)
+		payout, err := receipt.ParseRecord(row.Message)
 		if err != nil {
 			return errors.Join(err, lookups.Wait())
 		}
@@ -62,8 +63,14 @@ func (r *signingRun) checkRow(ctx context.Context, row *batchRow, payout *receip
 		if err != nil {
 			row.replaced, row.replacedErr = nil, fmt.Errorf("replaces is %q: %w", payout.Replaces, err)
 			reason = cmp.Or(reason, fmt.Errorf("replaces is %q, and the row was not sent: %w", payout.Replaces, err))
-		} else {
-			reason = cmp.Or(reason, r.options.ApplyAcceptedValues(checkSameDebt(first.Message, payout), payout.Replaces))
+		} else if !slices.Contains(r.options.AcceptedValues, payout.Replaces) {
+			debtReason := checkSameDebt(first.Message, payout)
+			if receipt.IsPrivate(first.Message) {
+				if debtReason, err = r.checkSameInstruction(ctx, first, payout); err != nil {
+					return err
+				}
+			}
+			reason = cmp.Or(reason, r.options.ApplyAcceptedValues(debtReason, payout.Replaces))
 		}
 	}
 	if reason != nil || r.isLookupOnly {

@@ -226,7 +226,7 @@ func (f *keyFollower) recordOutcome(line *receiptfile.Line, outcomes map[string]
 	if line.Cancellation != nil {
 		outcomes[line.Cancellation.RequestID] = messageHash{}
 	} else if key := f.keysByID[line.Receipt.KeyID]; key != nil {
-		outcomes[line.Receipt.RequestID] = f.config.hashMessage(line.Receipt.Message)
+		outcomes[line.Receipt.RequestID] = f.config.hashMessage(line.Receipt.BuildRecord())
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		key.addReceipt(line.Receipt.Proof.Index, line.Receipt.RequestID)

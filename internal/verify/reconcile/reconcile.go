@@ -207,10 +207,10 @@ func (c *comparison) compareMessage(r *receipt.Receipt, entry *receipt.RequestEn
 		return nil
 	}
 	expected, err := c.findExpected(r.RequestID)
-	if err != nil || expected == nil || bytes.Equal(expected, r.Message) {
+	logged := r.BuildRecord()
+	if err != nil || expected == nil || bytes.Equal(expected, logged) {
 		return err
 	}
-	logged := r.Message
 	if c.normalizeMessage != nil {
 		logged = c.normalizeMessage(logged)
 	}

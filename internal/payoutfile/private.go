@@ -1,0 +1,65 @@
+package payoutfile
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/purlane/custody/internal/account"
+	"github.com/purlane/custody/internal/payoutfile/lint"
+	"github.com/purlane/custody/internal/scheme"
+	"github.com/purlane/custody/receipt"
+)
+
+// A file with a scheme has private payouts. Its rows become records, of which only a gateway
+// can make messages. In any other file the names of the further fields mean nothing, as before.
+
+// privateProfile reads a file whose columns have the fields' names, and whose first row has a scheme.
+var privateProfile = newStandardProfile(fieldCount)
+
+// hasScheme reports whether the first row of text has a scheme. It consumes nothing.
+func hasScheme(text *bufio.Reader, options *ReadOptions) (bool, error) {
+	start, err := text.Peek(MaxRowSize)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return false, err
+	}
+	// The reader of the whole file meets any error again.
+	readRow, err := selectRowReader(bufio.NewReaderSize(bytes.NewReader(start), MaxRowSize), &layout{options: options, profile: privateProfile})
+	for err == nil {
+		var first row
+		if first, err = readRow(); err == nil {
+			return strings.TrimFunc(first.cells[fieldScheme].value, isPadding) != "", nil
+		} else if _, isRowError := errors.AsType[*RowError](err); isRowError {
+			err = nil
+		}
+	}
+	return false, nil
+}
+
+// setDetails completes a private payout.
+func setDetails(payout *receipt.Payout, values *[fieldCount]string) {
+	for i, detail := range payout.ListDetails() {
+		*detail = values[fieldScheme+field(i)]
+	}
+	scheme.Normalize(payout)
+}
+
+// checkInstruction objects to what the gateway would refuse, so no option overrides it.
+func (v *validator) checkInstruction(r *checkedRow) {
+	if violation := scheme.Check(&r.payout); violation != nil {
+		r.objections = append(r.objections, v.newFieldError(&r.row, field(slices.Index(fieldNames[:], violation.Field)), violation.Cause))
+	}
+	if account.IsIBAN(r.payout.Account) {
+		return
+	}
+	for _, c := range r.cells[len(v.profile.columns):] {
+		if c.column.hasBankCodes && lint.MayBeBankCode(c.value) && !account.HasBankCode(r.payout.BIC+" "+r.payout.BankCode+" "+r.payout.Account, c.value) {
+			r.objections = append(r.objections, &RowError{Line: r.line, Column: c.column.position, Field: c.column.name,
+				Cause: fmt.Errorf("the bank code %.40q would not be signed; name its column bank_code or bic, or map it to one with --profile", c.value)})
+		}
+	}
+}
