@@ -54,10 +54,10 @@ func TestEmptySchemeLeavesTheFileWithoutAReading(t *testing.T) {
 func TestRowThatItsSchemeCannotPayIsNotSigned(t *testing.T) {
 	for expected, pairs := range map[string][]string{
 		"line 2, column 5 (beneficiary): value has 81 characters, but the scheme sepa permits 70": {"José", strings.Repeat("x", 81)},
-		"column 4 (currency)": {"EUR", "GBP"},
-		"(debtor_name)":        {"Purlane", "NULL"},
-		`"200415" would not be`:    {"SEPA", "general", "IBAN", "account", "DE89 3704 0044 0532 0130 00", "87654321", "Debtor", "bic,Sort code,Debtor", "Purlane", "BANKGB2L,200415,Purlane"},
-		"(execution_date)":     {"Debtor", "execution_date,Debtor", "Purlane", "01/02/2028,Purlane"},
+		"column 4 (currency)":   {"EUR", "GBP"},
+		"(debtor_name)":         {"Purlane", "NULL"},
+		`"200415" would not be`: {"SEPA", "general", "IBAN", "account", "DE89 3704 0044 0532 0130 00", "87654321", "Debtor", "bic,Sort code,Debtor", "Purlane", "BANKGB2L,200415,Purlane"},
+		"(execution_date)":      {"Debtor", "execution_date,Debtor", "Purlane", "01/02/2028,Purlane"},
 	} {
 		_, _, err := readForSigning(t, strings.NewReplacer(pairs...).Replace(privateHeader+privateRow), ReadOptions{})
 		assert.CheckErrorText(t, err, expected)

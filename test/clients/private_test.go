@@ -74,8 +74,8 @@ func TestPrivatePayoutsArePaidOnceAndReachNoParty(t *testing.T) {
 	// The receipts are lost, and the blinding secret is replaced.
 	p.runCommand(1, "refusing to overwrite", "setup blinding-secret --dir gateway")
 	p.runCommand(0, "Wrote", "setup blinding-secret --dir gateway --rotate")
-	assert.RequireNoError(t, p.Network.Gateway.Stop())
-	assert.RequireNoError(t, p.Network.Gateway.Start())
+	assert.RequireNoError(t, p.Gateway.Stop())
+	assert.RequireNoError(t, p.Gateway.Start())
 	gateway := assert.RequireValue(p.NewGatewayClient())
 	defer gateway.Close()
 	cluster.WaitUntil(t, "the gateway answers a lookup", func() error {

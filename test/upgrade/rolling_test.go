@@ -77,10 +77,12 @@ func TestRollingUpgrade(t *testing.T) {
 			r.requireUnready(outdated)
 			readers.checkCommands(current)
 			readers.checkVoid()
+			readers.checkPrivatePayoutIsRefused()
 			r.checkKeyCreation("mixed-key")
 		},
 		checkDowngraded: func(downgraded, rebuilt protocol.PartyID) {
 			r.requireUnready(protocol.NewPartySet(downgraded))
+			readers.checkPrivatePayoutIsRefused()
 			r.compareStores(downgraded, rebuilt)
 			r.downgradeParty(rebuilt)
 			r.failPair(rebuilt)
@@ -92,6 +94,7 @@ func TestRollingUpgrade(t *testing.T) {
 	readers.checkVoid()
 	r.checkKeyCreation("activated-key")
 	r.checkNewRefusals()
+	readers.checkReleaseRejectsPrivatePayout()
 	r.checkLateDowngrade(1)
 	r.requireNoMiss(stopLoads())
 	r.finishRun()
