@@ -32,6 +32,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Nonce safety](nonce-safety.md)
 - [Signing arithmetic](signing-arithmetic.md)
 - [Vector arithmetic](vector-arithmetic.md)
+- [AVX2 and Go 1.27](avx2-arithmetic.md)
 - [Membership epochs and share refresh](membership-epochs.md)
 - [Signing sessions under faults](signing-sessions.md)
 - [Early signing jobs](early-signing-jobs.md)

@@ -31,6 +31,13 @@ func (b *scalarBackend) loadElement(z *element, sources *laneAddresses) {
 	}
 }
 
+// broadcastElement sets the active lanes of z to value.
+func (b *scalarBackend) broadcastElement(z *element, value *fp.Elt) {
+	for i := range b.activeLaneCount {
+		z.lanes[i] = *value
+	}
+}
+
 // storeElement writes the canonical encodings of x.
 func (b *scalarBackend) storeElement(destinations *laneAddresses, x *element) {
 	for i, destination := range destinations[:b.activeLaneCount] {

@@ -59,9 +59,11 @@ func (w *workspace) addRuns(group []Point, entryCount int) {
 	w.activeLaneCount = len(group)
 	w.loadPoints(&w.point, group)
 	var sources [len(affineAddend{})]laneAddresses
+	// A vector backend reads every lane of a register that has an active one.
+	loadedLaneCount := (len(group) + countParallelLanes() - 1) / countParallelLanes() * countParallelLanes()
 	for i := range runLength {
 		var signs laneMask
-		for lane := range max(len(group), countParallelLanes()) {
+		for lane := range loadedLaneCount {
 			index := min(lane, len(group)-1)*runLength + i
 			entry := &w.addends[index]
 			sources[0][lane], sources[1][lane], sources[2][lane] = &entry[0], &entry[1], &entry[2]

@@ -3,7 +3,7 @@ package curve
 import fp "github.com/cloudflare/circl/math/fp25519"
 
 // This file applies the formulas of formulas.go to one point in each lane, on
-// either backend. The temporaries e, f, g and h are named as in the paper.
+// any backend. The temporaries e, f, g and h are named as in the paper.
 
 // pointLanes holds one Point in each lane.
 type pointLanes struct{ x, y, z, t element }

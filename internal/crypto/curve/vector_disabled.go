@@ -6,8 +6,9 @@ import "filippo.io/edwards25519"
 
 const (
 	isVectorEnabled = false
+	isAVX512Enabled = false
 	elementPadding  = 0
-	scalarReason    = "the vector backend needs an amd64 build by Go 1.26 or 1.27 with GOEXPERIMENT=simd"
+	scalarReason    = "the vector backends need an amd64 build by Go 1.26 or 1.27 with GOEXPERIMENT=simd"
 )
 
 type backend struct{ scalarBackend }

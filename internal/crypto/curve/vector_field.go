@@ -5,19 +5,35 @@ package curve
 import (
 	"simd/archsimd"
 	"unsafe"
+
+	fp "github.com/cloudflare/circl/math/fp25519"
 )
 
-var isVectorEnabled = archsimd.X86.AVX512()
+// This file chooses the instruction set of each field operation, and checks the bounds of
+// its operands. It has no vector instruction itself: the compiler may use AVX-512 anywhere
+// in a function that has one 512-bit value, so no function mixes the two sets.
 
-const scalarReason = "AVX-512 is not available"
+var (
+	isAVX512Enabled = archsimd.X86.AVX512()
+	isVectorEnabled = isAVX512Enabled || archsimd.X86.AVX2() && archsimd.X86.FMA()
+)
 
-// limbVectors is Σ limbs[i]·2^(51·i) in each lane. Limbs are signed.
-type limbVectors [5]archsimd.Int64x8
+const scalarReason = "the processor has neither AVX-512, nor AVX2 with FMA"
 
-// vectorElement is the vector backend's layout of an element.
+// limbStorage holds the limbs of all lanes, in the layout of either instruction set.
+type limbStorage [max(unsafe.Sizeof(integerLimbs{}), 2*unsafe.Sizeof(floatLimbs{})) / 8]uint64
+
+func (s *limbStorage) asIntegers() *integerLimbs { return (*integerLimbs)(unsafe.Pointer(s)) }
+
+// getHalf returns the lanes from halfLaneCount·half on.
+func (s *limbStorage) getHalf(half int) *floatLimbs {
+	return &(*[2]floatLimbs)(unsafe.Pointer(s))[half&1]
+}
+
+// vectorElement is the vector backends' layout of an element.
 type vectorElement struct {
-	limbs limbVectors
-	// termCount is the number of reduced elements that limbs is a signed sum of.
+	limbStorage
+	// termCount is the number of reduced elements that the limbs are a signed sum of.
 	// It depends on the sequence of operations, and never on their operands.
 	termCount int
 	_         [56]byte // keeps the next element aligned to a cache line
@@ -27,13 +43,21 @@ const elementPadding = unsafe.Sizeof(vectorElement{}) - laneCount*32
 
 func (x *element) asVector() *vectorElement { return (*vectorElement)(unsafe.Pointer(x)) }
 
-// backend overrides each operation of scalarBackend if the processor has AVX-512.
+// backend overrides each operation of scalarBackend if isVectorEnabled.
 type backend struct {
-	scratch   limbVectors
+	scratch   limbStorage
 	suffixSum pointLanes
 	hashLanes hashLanes
 	records   recordTable
 	scalarBackend
+}
+
+// countHalves returns the number of AVX2 vectors that the active lanes fill.
+func (b *backend) countHalves() int {
+	if b.activeLaneCount > halfLaneCount {
+		return 2
+	}
+	return 1
 }
 
 // releaseVectorRegisters avoids the penalty that some processors impose on SSE
@@ -53,16 +77,9 @@ func addTermCounts(x, y *vectorElement) int {
 	return termCount
 }
 
-// setWords sets z to the little-endian 256-bit integers (w0, w1, w2, w3), reduced.
-func (z *vectorElement) setWords(w0, w1, w2, w3 archsimd.Uint64x8) {
-	mask := archsimd.BroadcastUint64x8(1<<51 - 1)
-	wrapped := w3.AsInt64x8().ShiftAllRight(63).And(archsimd.BroadcastInt64x8(19))
-	z.limbs[0] = w0.And(mask).AsInt64x8().Add(wrapped)
-	z.limbs[1] = w0.ShiftAllRight(51).Or(w1.ShiftAllLeft(13)).And(mask).AsInt64x8()
-	z.limbs[2] = w1.ShiftAllRight(38).Or(w2.ShiftAllLeft(26)).And(mask).AsInt64x8()
-	z.limbs[3] = w2.ShiftAllRight(25).Or(w3.ShiftAllLeft(39)).And(mask).AsInt64x8()
-	z.limbs[4] = w3.ShiftAllRight(12).And(mask).AsInt64x8()
-	z.termCount = 1
+// locateRow returns the address that is 32·rowIndex bytes after first, in the same allocation.
+func locateRow(first *fp.Elt, rowIndex int) *archsimd.Uint64x4 {
+	return (*archsimd.Uint64x4)(unsafe.Add(unsafe.Pointer(first), 32*rowIndex))
 }
 
 func (b *backend) loadElement(z *element, sources *laneAddresses) {
@@ -70,22 +87,43 @@ func (b *backend) loadElement(z *element, sources *laneAddresses) {
 		b.scalarBackend.loadElement(z, sources)
 		return
 	}
-	z.asVector().setWords(loadTransposed(sources, 0))
+	result := z.asVector()
+	result.termCount = 1
+	if isAVX512Enabled {
+		loadLimbsAVX512(result.asIntegers(), sources)
+		return
+	}
+	for half := range b.countHalves() {
+		loadLimbsAVX2(result.getHalf(half), sources[half*halfLaneCount:])
+	}
+}
+
+func (b *backend) broadcastElement(z *element, value *fp.Elt) {
+	if !isVectorEnabled {
+		b.scalarBackend.broadcastElement(z, value)
+		return
+	}
+	result := z.asVector()
+	result.termCount = 1
+	if isAVX512Enabled {
+		broadcastLimbsAVX512(result.asIntegers(), value)
+		return
+	}
+	broadcastLimbsAVX2(result.getHalf(0), result.getHalf(1), value)
 }
 
 func (b *backend) storeElement(destinations *laneAddresses, x *element) {
-	if !isVectorEnabled {
+	switch {
+	case isAVX512Enabled:
+		storeLimbsAVX512(destinations, x.asVector().asIntegers())
+	case isVectorEnabled:
+		for half := range b.countHalves() {
+			storeLimbsAVX2(destinations[half*halfLaneCount:], x.asVector().getHalf(half))
+		}
+	default:
 		b.scalarBackend.storeElement(destinations, x)
-		return
 	}
-	limbs := &b.scratch
-	canonicalizeLimbs(limbs, &x.asVector().limbs)
-	storeTransposed(destinations, 0,
-		limbs[0].Or(limbs[1].ShiftAllLeft(51)),
-		limbs[1].ShiftAllRight(13).Or(limbs[2].ShiftAllLeft(38)),
-		limbs[2].ShiftAllRight(26).Or(limbs[3].ShiftAllLeft(25)),
-		limbs[3].ShiftAllRight(39).Or(limbs[4].ShiftAllLeft(12)))
-	archsimd.ClearAVXUpperBits()
+	releaseVectorRegisters()
 }
 
 func (b *backend) setProduct(z, x, y *element) {
@@ -93,8 +131,15 @@ func (b *backend) setProduct(z, x, y *element) {
 		b.scalarBackend.setProduct(z, x, y)
 		return
 	}
-	z.asVector().termCount = 1
-	multiplyLimbs(&z.asVector().limbs, &x.asVector().limbs, &y.asVector().limbs, &b.scratch)
+	product, left, right := z.asVector(), x.asVector(), y.asVector()
+	product.termCount = 1
+	if isAVX512Enabled {
+		multiplyLimbsAVX512(product.asIntegers(), left.asIntegers(), right.asIntegers(), b.scratch.asIntegers())
+		return
+	}
+	for half := range b.countHalves() {
+		multiplyLimbsAVX2(product.getHalf(half), left.getHalf(half), right.getHalf(half), b.scratch.getHalf(0))
+	}
 }
 
 func (b *backend) setSquare(z, x *element) {
@@ -102,8 +147,15 @@ func (b *backend) setSquare(z, x *element) {
 		b.scalarBackend.setSquare(z, x)
 		return
 	}
-	z.asVector().termCount = 1
-	squareLimbs(&z.asVector().limbs, &x.asVector().limbs, &b.scratch)
+	square, base := z.asVector(), x.asVector()
+	square.termCount = 1
+	if isAVX512Enabled {
+		squareLimbsAVX512(square.asIntegers(), base.asIntegers(), b.scratch.asIntegers())
+		return
+	}
+	for half := range b.countHalves() {
+		squareLimbsAVX2(square.getHalf(half), base.getHalf(half), b.scratch.getHalf(0))
+	}
 }
 
 func (b *backend) setSum(z, x, y *element) {
@@ -113,8 +165,12 @@ func (b *backend) setSum(z, x, y *element) {
 	}
 	sum, left, right := z.asVector(), x.asVector(), y.asVector()
 	sum.termCount = addTermCounts(left, right)
-	for i := range sum.limbs {
-		sum.limbs[i] = left.limbs[i].Add(right.limbs[i])
+	if isAVX512Enabled {
+		addLimbsAVX512(sum.asIntegers(), left.asIntegers(), right.asIntegers())
+		return
+	}
+	for half := range b.countHalves() {
+		addLimbsAVX2(sum.getHalf(half), left.getHalf(half), right.getHalf(half))
 	}
 }
 
@@ -125,8 +181,12 @@ func (b *backend) setDifference(z, x, y *element) {
 	}
 	difference, left, right := z.asVector(), x.asVector(), y.asVector()
 	difference.termCount = addTermCounts(left, right)
-	for i := range difference.limbs {
-		difference.limbs[i] = left.limbs[i].Sub(right.limbs[i])
+	if isAVX512Enabled {
+		subtractLimbsAVX512(difference.asIntegers(), left.asIntegers(), right.asIntegers())
+		return
+	}
+	for half := range b.countHalves() {
+		subtractLimbsAVX2(difference.getHalf(half), left.getHalf(half), right.getHalf(half))
 	}
 }
 
@@ -138,17 +198,15 @@ func (b *backend) setSumAndDifference(x, y *element) {
 	left, right := x.asVector(), y.asVector()
 	left.termCount = addTermCounts(left, right)
 	right.termCount = left.termCount
-	for i := range left.limbs {
-		first, second := left.limbs[i], right.limbs[i]
-		left.limbs[i], right.limbs[i] = first.Add(second), first.Sub(second)
+	if isAVX512Enabled {
+		addAndSubtractLimbsAVX512(left.asIntegers(), right.asIntegers())
+		return
+	}
+	for half := range b.countHalves() {
+		addAndSubtractLimbsAVX2(left.getHalf(half), right.getHalf(half))
 	}
 }
 
-// laneMaskShifts moves bit i of a laneMask to the sign bit of lane i.
-var laneMaskShifts = [laneCount]uint64{63, 62, 61, 60, 59, 58, 57, 56}
-
-// swapLanes uses no mask register: the compiler could fuse one with a load or a
-// store, whose memory access would then depend on mask.
 func (b *backend) swapLanes(x, y *element, mask laneMask) {
 	if !isVectorEnabled {
 		b.scalarBackend.swapLanes(x, y, mask)
@@ -157,10 +215,41 @@ func (b *backend) swapLanes(x, y *element, mask laneMask) {
 	left, right := x.asVector(), y.asVector()
 	left.termCount = max(left.termCount, right.termCount)
 	right.termCount = left.termCount
-	selected := archsimd.BroadcastUint64x8(uint64(mask)).ShiftLeft(loadVector(&laneMaskShifts)).AsInt64x8().ShiftAllRight(63)
-	for i := range left.limbs {
-		first, second := left.limbs[i], right.limbs[i]
-		change := first.Xor(second).And(selected)
-		left.limbs[i], right.limbs[i] = first.Xor(change), second.Xor(change)
+	if isAVX512Enabled {
+		swapLimbsAVX512(left.asIntegers(), right.asIntegers(), mask)
+		return
 	}
+	for half := range b.countHalves() {
+		swapLimbsAVX2(left.getHalf(half), right.getHalf(half), mask>>(half*halfLaneCount))
+	}
+}
+
+// permutedWindowBits gives rows of 32 entries, besides the identity.
+const (
+	permutedWindowBits = 6
+	permutedRowCount   = (scalarBitCount + permutedWindowBits) / permutedWindowBits
+)
+
+func (b *backend) getSecretWindowBits() uint {
+	if !isVectorEnabled {
+		return b.scalarBackend.getSecretWindowBits()
+	}
+	return permutedWindowBits
+}
+
+// selectGeneratorMultiples loads the whole row, and uses the digits only as the
+// indexes of register permutations and in bitwise operations.
+func (b *backend) selectGeneratorMultiples(q *addendLanes, rowIndex uint, digits laneDigits) {
+	if !isVectorEnabled {
+		b.scalarBackend.selectGeneratorMultiples(q, rowIndex, digits)
+		return
+	}
+	for coordinate := range q {
+		q[coordinate].asVector().termCount = 1
+	}
+	if isAVX512Enabled {
+		selectMultiplesAVX512(q, getWordTable(), rowIndex, digits.magnitudes)
+		return
+	}
+	selectMultiplesAVX2(q, getHalfWordTable(), rowIndex, digits.magnitudes, b.countHalves())
 }

@@ -3,9 +3,9 @@
 package curve
 
 import (
+	"math"
 	"math/big"
 	"math/rand/v2"
-	"simd/archsimd"
 	"slices"
 	"testing"
 	"unsafe"
@@ -15,48 +15,170 @@ import (
 
 func acquireVectorWorkspace(t testing.TB) *workspace {
 	if !isVectorEnabled {
-		t.Skip("the processor has no AVX-512")
+		t.Skip(scalarReason)
 	}
 	w := acquireWorkspace()
 	w.activeLaneCount = laneCount
 	return w
 }
 
+// limbLayout describes the active backend's limbs, independently of kernelgen.
+type limbLayout struct {
+	// positions holds the bit position of each limb, and then 255.
+	positions []int
+	isSigned  bool
+}
+
+func getLimbLayout() limbLayout {
+	if isAVX512Enabled {
+		return limbLayout{positions: []int{0, 51, 102, 153, 204, 255}}
+	}
+	return limbLayout{positions: []int{0, 43, 85, 128, 170, 213, 255}, isSigned: true}
+}
+
+// getReducedRange returns the bounds of limb i of a reduced element.
+func (l limbLayout) getReducedRange(i int) (low, high int64) {
+	radix := int64(1) << (l.positions[i+1] - l.positions[i])
+	if l.isSigned {
+		return -radix/2 - maxCarry, radix/2 + maxCarry
+	}
+	return -maxCarry, radix + maxCarry
+}
+
+func (l limbLayout) locateLimb(x *element, i, lane int) *uint64 {
+	if isAVX512Enabled {
+		return &x.asVector().limbStorage[i*laneCount+lane]
+	}
+	return &x.asVector().limbStorage[(lane/halfLaneCount*len(floatLimbs{})+i)*halfLaneCount+lane%halfLaneCount]
+}
+
+func (l limbLayout) encodeLimb(limb int64, i int) uint64 {
+	if isAVX512Enabled {
+		return uint64(limb)
+	}
+	return math.Float64bits(math.Ldexp(float64(limb), l.positions[i]))
+}
+
+func (l limbLayout) decodeLimb(bits uint64, i int) (limb int64, isInteger bool) {
+	if isAVX512Enabled {
+		return int64(bits), true
+	}
+	value := math.Ldexp(math.Float64frombits(bits), -l.positions[i])
+	return int64(value), value == math.Trunc(value)
+}
+
 // drawLimbs fills z with limbs of which most are at a bound of an operand or of a
 // carry, and returns the value of each lane.
 func drawLimbs(z *element, random *rand.Rand) (values [laneCount]big.Int) {
-	const bound = maxTermCount * maxReducedLimb
-	centers := []int64{bound, -bound, 0, 1 << 51, -1 << 51, 1<<51 - 19, 1 << 52, 1 << 53}
+	layout := getLimbLayout()
 	// Few centers and no offset make all limbs extreme together.
-	centerCount, maxOffset := 1+random.IntN(len(centers)), int64(1)<<[]int{0, 1, 5, 30, 54}[random.IntN(5)]-1
+	centerCount, maxOffset := 1+random.IntN(10), int64(1)<<[]int{0, 1, 5, 30, 44, 54}[random.IntN(6)]-1
 	z.asVector().termCount = maxTermCount
-	for i := range z.asVector().limbs {
-		var limbs [laneCount]int64
-		for lane := range limbs {
-			limbs[lane] = min(bound, max(-bound, centers[random.IntN(centerCount)]+random.Int64N(2*maxOffset+1)-maxOffset))
-			values[lane].Add(&values[lane], new(big.Int).Lsh(big.NewInt(limbs[lane]), uint(51*i)))
+	for i, position := range layout.positions[:len(layout.positions)-1] {
+		_, high := layout.getReducedRange(i)
+		bound, radix := maxTermCount*high, int64(1)<<(layout.positions[i+1]-position)
+		centers := [10]int64{bound, -bound, 0, radix, -radix, radix - 19, 2 * radix, 4 * radix, radix / 2, -radix / 2}
+		for lane := range values {
+			limb := min(bound, max(-bound, centers[random.IntN(centerCount)]+random.Int64N(2*maxOffset+1)-maxOffset))
+			values[lane].Add(&values[lane], new(big.Int).Lsh(big.NewInt(limb), uint(position)))
+			*layout.locateLimb(z, i, lane) = layout.encodeLimb(limb, i)
 		}
-		z.asVector().limbs[i] = *(*archsimd.Int64x8)(unsafe.Pointer(&limbs))
 	}
 	return values
 }
 
-// requireElement checks the canonical value of each lane, and the bound that termCount states.
+// requireElement checks the canonical value of each active lane, and the bound that termCount states.
 func requireElement(t *testing.T, w *workspace, x *element, getExpected func(lane int) *big.Int) {
 	t.Helper()
 	var actual [laneCount]fp.Elt
-	destinations := locateElements(actual[:])
+	destinations, layout := locateElements(actual[:]), getLimbLayout()
 	w.storeElement(&destinations, x)
-	for lane := range actual {
+	for lane := range w.activeLaneCount {
 		if expected := encodeInteger(new(big.Int).Mod(getExpected(lane), fieldModulus)); actual[lane] != expected {
 			t.Fatalf("lane %d is %v, expected %v", lane, actual[lane], fp.Elt(expected))
 		}
+		for i := range len(layout.positions) - 1 {
+			low, high := layout.getReducedRange(i)
+			if termCount := int64(x.asVector().termCount); termCount > 1 {
+				low, high = -termCount*high, termCount*high
+			}
+			if limb, isInteger := layout.decodeLimb(*layout.locateLimb(x, i, lane), i); !isInteger || limb < low || limb > high {
+				t.Fatalf("limb %d of lane %d is %d, isInteger %t, expected an integer in [%d, %d]", i, lane, limb, isInteger, low, high)
+			}
+		}
 	}
-	var limbs [laneCount]int64
-	for i := range x.asVector().limbs {
-		*(*archsimd.Int64x8)(unsafe.Pointer(&limbs)) = x.asVector().limbs[i]
-		if x.asVector().termCount == 1 && (slices.Min(limbs[:]) < minReducedLimb || slices.Max(limbs[:]) > maxReducedLimb) {
-			t.Fatalf("limb %d of a reduced element is %d", i, limbs)
+}
+
+// FuzzVectorFieldMatchesScalar runs one program on both fields. The values fill three
+// elements. Each instruction has a byte for its operation and mask, and one for its operands.
+func FuzzVectorFieldMatchesScalar(f *testing.F) {
+	random, edgeElements := rand.NewChaCha8([32]byte{}), listEdgeElements()
+	for seed := range 64 {
+		values, instructions := make([]byte, 3*laneCount*fp.Size), make([]byte, 200)
+		_, _ = random.Read(values)
+		_, _ = random.Read(instructions)
+		for i := range seed % 4 * laneCount {
+			copy(values[i*fp.Size:], edgeElements[random.Uint64()%uint64(len(edgeElements))][:])
+		}
+		f.Add(values, instructions, uint8(seed/4))
+	}
+	w := acquireVectorWorkspace(f)
+	f.Fuzz(func(t *testing.T, values, instructions []byte, lastLane uint8) {
+		w.activeLaneCount = int(lastLane%laneCount) + 1
+		var inputs [3][laneCount]fp.Elt
+		var vectors, scalars [len(inputs)]element
+		copy(unsafe.Slice(&inputs[0][0][0], unsafe.Sizeof(inputs)), values)
+		for i := range inputs {
+			sources := locateElements(inputs[i][:])
+			w.loadElement(&vectors[i], &sources)
+			w.scalarBackend.loadElement(&scalars[i], &sources)
+		}
+		for ; len(instructions) >= 2; instructions = instructions[2:] {
+			z, x, y := instructions[1]%3, instructions[1]/3%3, instructions[1]/9%3
+			canAdd := vectors[x].asVector().termCount+vectors[y].asVector().termCount <= maxTermCount
+			switch operation := instructions[0] % 7; {
+			case operation == 0 && canAdd:
+				w.setSum(&vectors[z], &vectors[x], &vectors[y])
+				w.scalarBackend.setSum(&scalars[z], &scalars[x], &scalars[y])
+			case operation == 1 && canAdd:
+				w.setDifference(&vectors[z], &vectors[x], &vectors[y])
+				w.scalarBackend.setDifference(&scalars[z], &scalars[x], &scalars[y])
+			case operation == 2 && canAdd && x != y:
+				w.setSumAndDifference(&vectors[x], &vectors[y])
+				w.scalarBackend.setSumAndDifference(&scalars[x], &scalars[y])
+			case operation == 3 && x != y:
+				w.swapLanes(&vectors[x], &vectors[y], laneMask(instructions[0]))
+				w.scalarBackend.swapLanes(&scalars[x], &scalars[y], laneMask(instructions[0]))
+			case operation == 4:
+				w.broadcastElement(&vectors[z], &inputs[x][y])
+				w.scalarBackend.broadcastElement(&scalars[z], &inputs[x][y])
+			case operation == 5:
+				w.setSquare(&vectors[z], &vectors[x])
+				w.scalarBackend.setSquare(&scalars[z], &scalars[x])
+			default:
+				w.setProduct(&vectors[z], &vectors[x], &vectors[y])
+				w.scalarBackend.setProduct(&scalars[z], &scalars[x], &scalars[y])
+			}
+			for i := range vectors {
+				requireElement(t, w, &vectors[i], func(lane int) *big.Int { return decodeInteger(scalars[i].lanes[lane]) })
+			}
+		}
+	})
+}
+
+func TestVectorSelectionReturnsEveryEntryInEveryLane(t *testing.T) {
+	table, w := newFixedBaseTable(&generatorPoint, permutedWindowBits), acquireVectorWorkspace(t)
+	for rowIndex := range uint(permutedRowCount) {
+		row := table.getRow(rowIndex)
+		for first := range row {
+			var digits laneDigits
+			for lane := range laneCount {
+				digits = digits.appendDigit(uint8((first+5*lane)%len(row)), 0)
+			}
+			w.selectGeneratorMultiples(&w.addend, rowIndex, digits)
+			for coordinate := range w.addend {
+				requireElement(t, w, &w.addend[coordinate], func(lane int) *big.Int { return decodeInteger(row[digits.getMagnitude(lane)][coordinate]) })
+			}
 		}
 	}
 }
@@ -103,10 +225,11 @@ func TestWorkspaceIsAlignedToCacheLines(t *testing.T) {
 	}
 }
 
-// BenchmarkVectorKernels times one operation on all eight lanes.
+// BenchmarkVectorKernels times one operation on all eight lanes, or for sha512 on the parallel lanes.
 func BenchmarkVectorKernels(b *testing.B) {
 	w := acquireVectorWorkspace(b)
 	w.multiplyGenerator(w.points[:1], 1)
+	blocks := locateElements(make([]fp.Elt, 4)[:1])
 	for _, kernel := range []struct {
 		name      string
 		runKernel func()
@@ -116,11 +239,11 @@ func BenchmarkVectorKernels(b *testing.B) {
 		{"addition", func() { w.addAddend(&w.point, 0x55) }},
 		{"doubling", func() { w.doubleLanes(&w.point, 1) }},
 		{"selection", func() { w.selectGeneratorMultiples(&w.addend, 1, w.getDigits(1, permutedWindowBits)) }},
-		{"gather", func() { w.records.gatherPoints(&w.point, broadcastDigit(1)) }},
-		{"scatter", func() { w.records.scatterPoints(&w.point, broadcastDigit(1)) }},
+		{"gather", func() { w.gatherPoints(&w.point, broadcastDigit(1)) }},
+		{"scatter", func() { w.scatterPoints(&w.point, broadcastDigit(1)) }},
 		{"load", func() { w.loadPoints(&w.point, w.points[:]) }},
 		{"store", func() { w.storePoints(w.points[:], &w.point) }},
-		{"sha512", w.hashLanes.compressBlocks},
+		{"sha512", func() { w.hashLanes.compressBlocks(&blocks) }},
 	} {
 		b.Run(kernel.name, func(b *testing.B) {
 			for b.Loop() {

@@ -3,6 +3,8 @@
 package curve
 
 import (
+	"encoding/binary"
+	"math"
 	"slices"
 
 	"filippo.io/edwards25519"
@@ -14,9 +16,17 @@ import (
 // addresses depend on the scalars, which must be public.
 
 // pointRecord is one lane of a reduced pointLanes. Row i holds limb i of x, y, z and t.
-type pointRecord [len(limbVectors{})]fp.Elt
+type pointRecord [max(len(integerLimbs{}), len(floatLimbs{}))]fp.Elt
 
-var identityRecord = pointRecord{{8: 1, 16: 1}}
+var identityRecord = func() (record pointRecord) {
+	one := math.Float64bits(1)
+	if isAVX512Enabled {
+		one = 1
+	}
+	binary.LittleEndian.PutUint64(record[0][8:], one)
+	binary.LittleEndian.PutUint64(record[0][16:], one)
+	return record
+}()
 
 const maxRecordWindowBits = 6
 
@@ -40,27 +50,32 @@ func (t *recordTable) locateRecords(addresses *laneAddresses, digits laneDigits)
 }
 
 // gatherPoints sets each lane of p to its record for the magnitude of its digit.
-func (t *recordTable) gatherPoints(p *pointLanes, digits laneDigits) {
+func (b *backend) gatherPoints(p *pointLanes, digits laneDigits) {
 	var addresses laneAddresses
-	t.locateRecords(&addresses, digits)
-	x, y, z, xy := p.x.asVector(), p.y.asVector(), p.z.asVector(), p.t.asVector()
-	x.termCount, y.termCount, z.termCount, xy.termCount = 1, 1, 1, 1
-	for i := range x.limbs {
-		w0, w1, w2, w3 := loadTransposed(&addresses, i)
-		x.limbs[i], y.limbs[i], z.limbs[i], xy.limbs[i] = w0.AsInt64x8(), w1.AsInt64x8(), w2.AsInt64x8(), w3.AsInt64x8()
+	b.records.locateRecords(&addresses, digits)
+	p.x.asVector().termCount, p.y.asVector().termCount, p.z.asVector().termCount, p.t.asVector().termCount = 1, 1, 1, 1
+	if isAVX512Enabled {
+		gatherLimbsAVX512(p, &addresses)
+		return
+	}
+	for half := range b.countHalves() {
+		gatherLimbsAVX2(p, half, addresses[half*halfLaneCount:])
 	}
 }
 
 // scatterPoints is the inverse of gatherPoints.
-func (t *recordTable) scatterPoints(p *pointLanes, digits laneDigits) {
+func (b *backend) scatterPoints(p *pointLanes, digits laneDigits) {
 	var addresses laneAddresses
-	t.locateRecords(&addresses, digits)
-	x, y, z, xy := p.x.asVector(), p.y.asVector(), p.z.asVector(), p.t.asVector()
-	if x.termCount|y.termCount|z.termCount|xy.termCount != 1 {
+	b.records.locateRecords(&addresses, digits)
+	if p.x.asVector().termCount|p.y.asVector().termCount|p.z.asVector().termCount|p.t.asVector().termCount != 1 {
 		panic("curve: scatterPoints got an unreduced coordinate")
 	}
-	for i := range x.limbs {
-		storeTransposed(&addresses, i, x.limbs[i], y.limbs[i], z.limbs[i], xy.limbs[i])
+	if isAVX512Enabled {
+		scatterLimbsAVX512(p, &addresses)
+		return
+	}
+	for half := range b.countHalves() {
+		scatterLimbsAVX2(p, half, addresses[half*halfLaneCount:])
 	}
 }
 
@@ -80,15 +95,15 @@ func (w *workspace) multiplyPoints(products []Point, scalars []edwards25519.Scal
 	for start, end := range w.iterateGroups(len(points)) {
 		w.loadScalars(scalars[start:end])
 		w.loadPoints(&w.operand, points[start:end])
-		w.records.gatherPoints(&w.point, broadcastDigit(0))
+		w.gatherPoints(&w.point, broadcastDigit(0))
 		for magnitude := range uint8(1 << (windowBits - 1)) {
 			w.addLanes(&w.point, &w.operand, 0)
-			w.records.scatterPoints(&w.point, broadcastDigit(magnitude+1))
+			w.scatterPoints(&w.point, broadcastDigit(magnitude+1))
 		}
-		w.records.gatherPoints(&w.point, broadcastDigit(0))
+		w.gatherPoints(&w.point, broadcastDigit(0))
 		for index := countWindows(windowBits); index > 0; index-- {
 			digits := w.getDigits(index-1, windowBits)
-			w.records.gatherPoints(&w.operand, digits)
+			w.gatherPoints(&w.operand, digits)
 			w.addLanes(&w.point, &w.operand, digits.signs)
 			if index > 1 {
 				w.doubleLanes(&w.point, windowBits)
@@ -98,8 +113,8 @@ func (w *workspace) multiplyPoints(products []Point, scalars []edwards25519.Scal
 	}
 }
 
-// minBucketTermCount is the number of terms at which the bucket method overtakes Straus's.
-const minBucketTermCount = 16
+// These are the numbers of terms at which the bucket method overtakes Straus's.
+const minBucketTermCountAVX512, minBucketTermCountAVX2 = 16, 40
 
 // bucketWindowBits holds the width of the eight windows of each pass, from the top
 // of a 256-bit scalar. A weight of Batch has digits in only the last three passes.
@@ -108,11 +123,16 @@ var bucketWindowBits = [...]uint{maxRecordWindowBits, 5, 5, 5, 5, maxRecordWindo
 // sumTerms returns Σ scalars[i]·points[i] by Pippenger's bucket method. Each lane
 // handles another window of the same term, so no two lanes share a bucket.
 func (w *workspace) sumTerms(scalars []scalarBits, points []Point) Point {
-	if !isVectorEnabled || len(points) < minBucketTermCount {
+	minTermCount := minBucketTermCountAVX2
+	if isAVX512Enabled {
+		minTermCount = minBucketTermCountAVX512
+	}
+	if !isVectorEnabled || len(points) < minTermCount {
 		return w.straus.sumTerms(scalars, points)
 	}
 	addends := w.addends[:len(points)]
 	w.computeAddends(addends, points)
+	w.activeLaneCount = laneCount
 	sum, position := identityPoint, uint(256)
 	for _, windowBits := range bucketWindowBits {
 		position -= laneCount * windowBits
@@ -141,21 +161,20 @@ func (w *workspace) fillBuckets(scalars []scalarBits, addends []affineAddend, po
 			windows >>= windowBits % 64
 		}
 		for coordinate := range w.addend {
-			value := &addends[i][coordinate]
-			w.addend[coordinate].asVector().setWords(broadcastWord(value[0:]), broadcastWord(value[8:]), broadcastWord(value[16:]), broadcastWord(value[24:]))
+			w.broadcastElement(&w.addend[coordinate], &addends[i][coordinate])
 		}
-		w.records.gatherPoints(&w.point, digits)
+		w.gatherPoints(&w.point, digits)
 		w.addAddend(&w.point, digits.signs)
-		w.records.scatterPoints(&w.point, digits)
+		w.scatterPoints(&w.point, digits)
 	}
 }
 
 // sumBuckets sets each lane's sum to Σ magnitude·bucket, as a sum of suffix sums.
 func (w *workspace) sumBuckets(sums *[laneCount]Point, maxMagnitude uint8) {
-	w.records.gatherPoints(&w.suffixSum, broadcastDigit(maxMagnitude))
-	w.records.gatherPoints(&w.point, broadcastDigit(maxMagnitude))
+	w.gatherPoints(&w.suffixSum, broadcastDigit(maxMagnitude))
+	w.gatherPoints(&w.point, broadcastDigit(maxMagnitude))
 	for magnitude := maxMagnitude - 1; magnitude > 0; magnitude-- {
-		w.records.gatherPoints(&w.operand, broadcastDigit(magnitude))
+		w.gatherPoints(&w.operand, broadcastDigit(magnitude))
 		w.addLanes(&w.suffixSum, &w.operand, 0)
 		w.addLanes(&w.point, &w.suffixSum, 0)
 	}

@@ -66,10 +66,6 @@ func releaseWorkspace(w *workspace) {
 	workspaces.Put(w)
 }
 
-func (w *workspace) broadcastElement(z *element, value *fp.Elt) {
-	w.loadElement(z, &laneAddresses{value, value, value, value, value, value, value, value})
-}
-
 // iterateGroups yields the bounds of each group of up to laneCount indexes below
 // count, and activates that many lanes.
 func (w *workspace) iterateGroups(count int) iter.Seq2[int, int] {
@@ -91,24 +87,33 @@ func getLaneValue[Value any](group []Value, lane int) *Value {
 
 // countParallelLanes returns the number of lanes that cost no more than one.
 func countParallelLanes() int {
-	if isVectorEnabled {
+	switch {
+	case isAVX512Enabled:
 		return laneCount
+	case isVectorEnabled:
+		return laneCount / 2
 	}
 	return 1
 }
 
-// GetBackendName returns "vector" or "scalar".
+// GetBackendName returns "vector" for AVX-512, "vector-avx2" or "scalar".
 func GetBackendName() string {
-	if isVectorEnabled {
+	switch {
+	case isAVX512Enabled:
 		return "vector"
+	case isVectorEnabled:
+		return "vector-avx2"
 	}
 	return "scalar"
 }
 
 // DescribeBackend names the arithmetic that this binary uses on this processor.
 func DescribeBackend() string {
-	if isVectorEnabled {
+	switch {
+	case isAVX512Enabled:
 		return "arithmetic: vector (AVX-512)"
+	case isVectorEnabled:
+		return "arithmetic: vector (AVX2)"
 	}
 	return "arithmetic: scalar (" + scalarReason + ")"
 }

@@ -9,18 +9,19 @@ import (
 // program is the body of one function, without branches. Each method emits one
 // vector instruction, and derives the range of its result in exact rational arithmetic.
 type program struct {
+	*target
 	source strings.Builder
 	// names maps each emitted expression to its variable, so that none is emitted twice.
 	names map[string]string
 	// constants maps the name of each vector constant to its initializer.
 	constants     map[string]string
 	variableCount int
-	// largestMagnitude covers every integer that must not wrap.
+	// largestMagnitude covers every integer that must not wrap, and every exactFloat in its unit.
 	largestMagnitude *big.Rat
 	violations       []error
 }
 
-// integer is an int64 variable with a value in [low, high].
+// integer is a variable of the target's integerType with a value in [low, high].
 type integer struct {
 	name      string
 	low, high *big.Rat
@@ -50,8 +51,8 @@ func addRationals(a, b *big.Rat) *big.Rat      { return new(big.Rat).Add(a, b) }
 func multiplyRationals(a, b *big.Rat) *big.Rat { return new(big.Rat).Mul(a, b) }
 func negateRational(a *big.Rat) *big.Rat       { return new(big.Rat).Neg(a) }
 
-func newProgram() *program {
-	return &program{names: make(map[string]string), constants: make(map[string]string), largestMagnitude: new(big.Rat)}
+func newProgram(t *target) *program {
+	return &program{target: t, names: make(map[string]string), constants: make(map[string]string), largestMagnitude: new(big.Rat)}
 }
 
 func (p *program) emitExpression(expression string) string {
@@ -77,30 +78,61 @@ func (p *program) requireRange(x integer, low, high int64) {
 // newInteger requires that a result in [low, high] does not overflow.
 func (p *program) newInteger(name string, low, high *big.Rat) integer {
 	x := integer{name, low, high}
-	p.requireRange(x, -1<<63, 1<<63-1)
-	for _, magnitude := range []*big.Rat{negateRational(low), high} {
-		if magnitude.Cmp(p.largestMagnitude) > 0 {
-			p.largestMagnitude = magnitude
-		}
-	}
+	p.requireRange(x, map[string]int64{"Int64": -1 << 63, "Uint64": 0}[p.integerType], 1<<63-1)
+	p.recordMagnitude(negateRational(low))
+	p.recordMagnitude(high)
 	return x
 }
 
-// loadConstant reads a global variable. The compiler would schedule an inlined
-// broadcast, and all that depends on it, after the other instructions.
-func (p *program) loadConstant(name, laneType, value string) string {
-	p.constants[name] = fmt.Sprintf("[laneCount]%s{%s}", strings.ToLower(laneType), strings.Repeat(value+", ", 8))
-	return p.emitExpression(fmt.Sprintf("*(*archsimd.%sx8)(unsafe.Pointer(&%s))", laneType, name))
+func (p *program) recordMagnitude(magnitude *big.Rat) {
+	if magnitude.Cmp(p.largestMagnitude) > 0 {
+		p.largestMagnitude = magnitude
+	}
+}
+
+// declareConstant returns an expression that reads a global variable. The compiler would
+// schedule an inlined broadcast, and all that depends on it, after the other instructions.
+func (p *program) declareConstant(name, laneType, value string) string {
+	name += p.name
+	p.constants[name] = fmt.Sprintf("[%d]%s{%s}", p.laneCount, strings.ToLower(laneType), strings.Repeat(value+", ", p.laneCount))
+	return fmt.Sprintf("*(*archsimd.%sx%d)(unsafe.Pointer(&%s))", laneType, p.laneCount, name)
+}
+
+// loadFloatConstant returns a variable with the value factor·2^exponent.
+func (p *program) loadFloatConstant(factor int64, exponent int) string {
+	name := strings.Replace(fmt.Sprintf("float%dExponent%d", factor, exponent), "-", "Minus", 1)
+	return p.emitExpression(p.declareConstant(name, "Float64", fmt.Sprintf("%#xp%d", factor, exponent)))
 }
 
 func (p *program) emitConstant(value int64) integer {
-	return p.newInteger(p.loadConstant(fmt.Sprintf("integer%d", value), "Int64", fmt.Sprintf("%#x", value)), newRational(value), newRational(value))
+	name := p.emitExpression(p.declareConstant(fmt.Sprintf("integer%d", value), p.integerType, fmt.Sprintf("%#x", value)))
+	return p.newInteger(name, newRational(value), newRational(value))
 }
 
-// spillInteger stores x at location. The returned function loads it again.
-func (p *program) spillInteger(x integer, location string) (loadInteger func() integer) {
-	fmt.Fprintf(&p.source, "%s = %s\n", location, x.name)
-	return func() integer { return integer{p.emitExpression(location), x.low, x.high} }
+func (p *program) emitStore(array string, index int, variable string) {
+	fmt.Fprintf(&p.source, "%s[%d] = %s\n", array, index, variable)
+}
+
+// shiftRight shifts an unsigned integer by a vector. For its ShiftAllRight, Go 1.26 moves
+// the count with an SSE instruction, which some processors penalize amid AVX code.
+func (p *program) shiftRight(x string, count int) string {
+	if p.integerType == "Uint64" {
+		return p.emitCall(x, "ShiftRight", p.emitConstant(int64(count)).name)
+	}
+	return p.emitCall(x, "ShiftAllRight", fmt.Sprint(count))
+}
+
+// mergeShifted returns bits | x << shift. A negative shift is to the right, and empty bits are zero.
+func (p *program) mergeShifted(bits, x string, shift int) string {
+	if shift > 0 {
+		x = p.emitCall(x, "ShiftAllLeft", fmt.Sprint(shift))
+	} else if shift < 0 {
+		x = p.shiftRight(x, -shift)
+	}
+	if bits == "" {
+		return x
+	}
+	return p.emitCall(bits, "Or", x)
 }
 
 func (p *program) addIntegers(x, y integer) integer {
@@ -109,27 +141,30 @@ func (p *program) addIntegers(x, y integer) integer {
 
 // scaleInteger multiplies x by factor, which is positive.
 func (p *program) scaleInteger(x integer, factor int64) integer {
-	switch factor {
-	case 1:
+	switch {
+	case factor == 1:
 		return x
-	case 2:
-		return p.addIntegers(x, x)
+	case factor == 2 || p.target == avx2 && factor%2 == 0:
+		half := p.scaleInteger(x, factor/2)
+		return p.addIntegers(half, half)
+	case p.target == avx2:
+		return p.addIntegers(p.scaleInteger(x, factor-1), x)
 	}
 	constant := p.emitConstant(factor)
 	return p.newInteger(p.emitCall(x.name, "Mul", constant.name), multiplyRationals(x.low, constant.low), multiplyRationals(x.high, constant.low))
 }
 
-// extractCarry returns ⌊x / 2^limbBits⌋.
-func (p *program) extractCarry(x integer) integer {
+// extractCarry returns ⌊x / 2^width⌋.
+func (p *program) extractCarry(x integer, width int) integer {
 	shiftBound := func(bound *big.Rat) *big.Rat {
-		return new(big.Rat).SetInt(new(big.Int).Div(bound.Num(), new(big.Int).Lsh(bound.Denom(), limbBits)))
+		return new(big.Rat).SetInt(new(big.Int).Div(bound.Num(), new(big.Int).Lsh(bound.Denom(), uint(width))))
 	}
-	return p.newInteger(p.emitCall(x.name, "ShiftAllRight", fmt.Sprint(limbBits)), shiftBound(x.low), shiftBound(x.high))
+	return p.newInteger(p.shiftRight(x.name, width), shiftBound(x.low), shiftBound(x.high))
 }
 
-// maskLimb returns x modulo 2^limbBits.
-func (p *program) maskLimb(x integer) integer {
-	mask := p.emitConstant(limbMask)
+// maskLimb returns x modulo 2^width. It ignores the range of x.
+func (p *program) maskLimb(x integer, width int) integer {
+	mask := p.emitConstant(1<<width - 1)
 	return p.newInteger(p.emitCall(x.name, "And", mask.name), new(big.Rat), mask.high)
 }
 
@@ -167,7 +202,7 @@ func (p *program) scaleEstimate(x estimate, factor int64, shift int) estimate {
 		return x
 	}
 	scale := multiplyRationals(newRational(factor), computePowerOfTwo(-shift))
-	constant := p.loadConstant(fmt.Sprintf("float%dShift%d", factor, shift), "Float64", fmt.Sprintf("%#xp%d", factor, -shift))
+	constant := p.loadFloatConstant(factor, -shift)
 	return p.roundEstimate(estimate{p.emitCall(x.name, "Mul", constant), multiplyRationals(x.magnitude, scale), multiplyRationals(x.maxError, scale), x.unitExponent - shift})
 }
 
@@ -189,11 +224,11 @@ func (p *program) truncateEstimate(x estimate) integer {
 	return p.newInteger(p.emitCall(x.name, "ConvertToInt64"), negateRational(largest), largest)
 }
 
-// recoverRemainder returns c − q·2^limbBits, where column is c modulo 2⁶⁴, quotient
-// estimates c / 2^limbBits, and q is its truncation. The result is computed modulo
+// recoverRemainder returns c − q·2^integerLimbBits, where column is c modulo 2⁶⁴, quotient
+// estimates c / 2^integerLimbBits, and q is its truncation. The result is computed modulo
 // 2⁶⁴, so it is exact if its range fits an int64.
 func (p *program) recoverRemainder(column residue, quotient estimate, q integer) integer {
-	shifted := p.emitCall(q.name, "ShiftAllLeft", fmt.Sprint(limbBits))
-	largest := multiplyRationals(addRationals(quotient.maxError, newRational(1)), computePowerOfTwo(limbBits))
+	shifted := p.emitCall(q.name, "ShiftAllLeft", fmt.Sprint(integerLimbBits))
+	largest := multiplyRationals(addRationals(quotient.maxError, newRational(1)), computePowerOfTwo(integerLimbBits))
 	return p.newInteger(p.emitCall(string(column), "Sub", shifted), negateRational(largest), largest)
 }

@@ -1,0 +1,59 @@
+//go:build goexperiment.simd && amd64 && !go1.28
+
+package curve
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"filippo.io/edwards25519"
+)
+
+// digestOperations runs every kernel of the active backend, on both halves of the
+// lanes, and returns a digest of the results.
+func digestOperations(t *testing.T) string {
+	const count = laneCount + 1
+	scalars, points := make([]edwards25519.Scalar, count), make([]Point, count)
+	witnesses, encodings := make([]byte, count*AffineSize), make([]Affine, count+1)
+	HashToScalars(scalars, func(buffer []byte, i int) []byte { return append(buffer, make([]byte, 40*i)...) })
+	ComputeWitnesses(witnesses, func(group []edwards25519.Scalar, firstIndex int) { copy(group, scalars[firstIndex:]) })
+	if _, err := DecodePoints(points, witnesses, AffineSize); err != nil {
+		t.Fatal(err)
+	}
+	MultiplyPoints(points, scalars, points)
+	batch := NewBatch()
+	for i := range minBucketTermCountAVX2 {
+		batch.AddTerm(&scalars[i%count], &points[i%count])
+	}
+	batch.flushTerms()
+	EncodePoints(encodings, append(points, batch.sum))
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Append(witnesses, encodings)))
+}
+
+// GODEBUG hides a feature from the program, but the processor still executes its
+// instructions. QEMU stops the program at an instruction that its model lacks.
+func TestOlderProcessorsComputeTheSameResults(t *testing.T) {
+	const childVariable = "CUSTODY_EMULATED"
+	if os.Getenv(childVariable) != "" {
+		fmt.Println(GetBackendName(), digestOperations(t))
+		return
+	}
+	emulator, err := exec.LookPath("qemu-x86_64")
+	if err != nil {
+		t.Skip("qemu-x86_64 is not installed")
+	}
+	digest := digestOperations(t)
+	for model, backendName := range map[string]string{"Haswell": "vector-avx2", "Haswell,-fma": "scalar", "Nehalem": "scalar"} {
+		child := exec.Command(emulator, "-cpu", model, os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env = []string{childVariable + "=1"}
+		output, err := child.CombinedOutput()
+		if expected := backendName + " " + digest; err != nil || !slices.Contains(strings.Split(string(output), "\n"), expected) {
+			t.Errorf("model %s: error %v, expected the line %q in:\n%s", model, err, expected, output)
+		}
+	}
+}

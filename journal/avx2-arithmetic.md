@@ -1,0 +1,91 @@
+# AVX2 and Go 1.27
+
+## Problem
+
+The vector arithmetic needed AVX-512 and exactly Go 1.26. Many servers have only AVX2. They ran the scalar backend, with which a
+profile of the whole cluster had shown about half the goodput. Production was also tied to a toolchain whose support will end.
+
+All times are from two virtual cores of a shared AMD EPYC (Zen 5), at a load average of about 70 on 32 cores. "AVX2" means that
+processor with `GODEBUG=cpu.avx512f=off`. No processor that really lacks AVX-512 was timed.
+
+## Go 1.27
+
+Go 1.27 renames loads, stores and shuffles, changes the type of shift counts, and emulates rotations by a constant.
+
+| Option | Result |
+|---|---|
+| a generated file or a set of wrappers for each Go version | not built; every kernel or wrapper would exist twice |
+| only the part of `archsimd` that both versions share (chosen) | A load or store is a pointer conversion, and shift counts are unsigned. No file depends on the version. |
+
+With `RotateAllRight`, Go 1.27 emitted two shifts and an OR for each rotation of SHA-512. `RotateRight` by a constant vector is one
+instruction in both versions. Eight blocks then took 361 ns with Go 1.26 and 369 ns with Go 1.27, against 349 ns before (best of eight).
+The other kernels differed by less than the noise.
+
+## The representation
+
+The roofline counts arithmetic instructions for one multiplication of four lanes. Zen has four vector pipes, two of which multiply.
+Skylake has three integer pipes, of which two also do floating-point work. The times are for eight lanes, as the best and the mean of 20
+alternating runs of throwaway kernels, which had the right instructions but were not checked for correctness.
+
+| Representation | Multiplications | Other arithmetic | Cycles at least, Zen | Skylake | All instructions | ns |
+|---|--:|--:|--:|--:|--:|--:|
+| ten integer limbs, `VPMULUDQ` | 109 | 134 | 61 | 81 | 425 | 47, 60 |
+| twelve floating-point limbs, exact products | 156 | 55 | 78 | 106 | 441 | 60, 74 |
+| six floating-point limbs, split products (chosen) | 79 | 100 | 50 | 90 | 345 | 36, 45 |
+
+The scalar field takes about 110 ns for eight multiplications, and the AVX-512 field 15. Two more were ruled out on paper:
+
+- **Five floating-point limbs** would need 25 split products in place of 36. But a column of two sums of two elements reaches 2^104,
+  so the high unit is 2^54, and the sum of the low parts is no longer exact. Integer additions would repair that, at one more instruction a product.
+- **The method of the AVX-512 field** needs the low 44 bits or more of each column from integer multiplications. AVX2 gives 32.
+
+Ten limbs would be about 10% better on Skylake by the count. They also need a bias in each subtraction, have ten limbs to add, swap
+and copy, and cannot take sums of four elements, because 19 times a limb must fit 32 bits. The point formulas would have needed extra carries.
+
+The order of the six-limb kernel's instructions mattered as much as the representation, because Go allocates 15 registers:
+
+| Order | Stack accesses | ns, best and mean |
+|---|--:|--:|
+| row by row | 116 | 71, 77 |
+| column by column | 43 | 41, 49 |
+| three columns at a time | 8 | 37, 47 |
+| row by row, with a store after each row, so that operands are loaded again (chosen) | 0 | 36, 45 |
+
+In the product, the store is that of the limb that the row first needs times 19. The final kernel takes 38 ns, and a square 29 ns.
+At an assumed 4 GHz that is 1.5 times the roofline, on cores whose other hardware thread is busy. Go emits only the form of multiply-add that
+overwrites a factor, so each product costs a load and a copy besides its four arithmetic instructions.
+
+The generator proves that no exact value of a product exceeds 2^51.86 units, of the 2^53 that are exact. It accepts operands of five terms, and refuses six.
+Limbs are signed, because unsigned ones make a column four times larger, beyond that limit. A load therefore ends with a pass of carries.
+
+## Decisions
+
+- **An element still has eight lanes**, so the formulas, digits and batch sizes are unchanged. The AVX2 backend skips the upper four when they are idle.
+- **The lookup permutes 32-bit half-words**, eight lanes at a time, since AVX2 has no variable permutation of 64-bit words. The window stays
+  at 6 bits: 93 ns a lookup beside 307 ns an addition. Seven bits would save 6% by count, for a table of 227 KB in place of 132.
+- **Buckets start at 40 terms**, not 16. With AVX2, 24 terms took 226 µs against Straus's 161, and 128 terms 484 against 802. The 40 is interpolated.
+- **No function mixes the instruction sets.** The compiler may use AVX-512 encodings anywhere in a function that has a 512-bit value.
+- **The metric keeps `vector` for AVX-512**, so that existing queries keep their meaning.
+
+## Failures and wrong guesses
+
+- **SHA-512 in four lanes first gained nothing:** 860 ns for four blocks. For an unsigned `ShiftAllRight` by a constant, Go 1.26 moves the count
+  into a register with a legacy SSE instruction. Shifts by a constant vector took that to 494 ns, and the encoding of eight points from 180 to 131 ns.
+  128 hashes now take 79 µs against 96 with `crypto/sha512`. No AVX2 kernel has an SSE instruction left.
+- **`GODEBUG` proves nothing about the instructions.** A planted 64-bit signed shift of a 256-bit vector needs AVX-512, and this processor would execute
+  it. The test under QEMU fails on it with an illegal instruction. That test takes 0.6 s; the package's other tests took over 100 s there, so they run natively.
+
+## Secrets
+
+The disassembly has AVX-512 encodings only in the functions of that backend, with both Go versions. In the AVX2 functions of the secret path,
+the conditional jumps test only the stack bound, loop counters, slice lengths, the row index and the number of active lanes. None has a gather, a masked access or a
+move from a vector to a general register. The erasure tests pass with each backend and Go version; both halves share one scratch space, which the erasing run overwrites.
+
+Welch's |t| for 150,000 samples, against a threshold of 4.5, one run each:
+
+| Backend | Go | Zero against random | Fixed against random | Control |
+|---|---|--:|--:|--:|
+| AVX2 | 1.26.8 | 2.1 | 1.6 | 16 |
+| AVX2 | 1.27.3 | 1.5 | 1.3 | 21 |
+| AVX-512 | 1.26.8 | 1.6 | 0.7 | 73 |
+| AVX-512 | 1.27.3 | 1.7 | 1.5 | 75 |
