@@ -4,11 +4,13 @@ import (
 	"context"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/cluster"
+	"github.com/purlane/custody/test/history"
 	"github.com/purlane/custody/test/payoutcases"
 )
 
@@ -29,10 +31,15 @@ func (r *readers) checkPrivatePayoutIsRefused() {
 
 // checkReleaseRejectsPrivatePayout runs after the activation, when the refused ID must still be unused.
 func (r *readers) checkReleaseRejectsPrivatePayout() {
+	sentAt := time.Now()
 	signed, refusal := r.signPrivatePayout()
 	if refusal != nil {
 		r.t.Fatalf("sign a payout of version 4: %v", refusal)
 	}
+	r.checker.RecordCall(history.Call{
+		Request: client.Request{RequestID: signed.RequestID, KeyID: signed.KeyID, Message: signed.Message},
+		SentAt:  sentAt, CompletedAt: time.Now(), Result: client.Result{Receipt: signed},
+	})
 	whole := *signed
 	whole.Instruction, whole.InstructionSalt = []byte(payoutcases.Instruction), []byte(payoutcases.InstructionSalt)
 	cluster.RequireNoError(r.t, os.WriteFile(r.getPath("private.jsonl"), whole.AppendJSON(append(signed.AppendJSON(nil), '\n')), 0o600))
