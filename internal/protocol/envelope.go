@@ -27,10 +27,16 @@ const (
 	envelopeVersion = 1
 	// seededEnvelopeVersion is for KindRequests only.
 	seededEnvelopeVersion = 2
+	// privateEnvelopeVersion differs from it only in its frame, which also packs private payouts.
+	privateEnvelopeVersion = 3
 
 	envelopeNonceSize = 16
 	envelopeContext   = "custody/envelope/v1"
 )
+
+func hasSeed(version byte) bool {
+	return version == seededEnvelopeVersion || version == privateEnvelopeVersion
+}
 
 // EnvelopeKind selects the format of an envelope's body.
 type EnvelopeKind uint8
@@ -69,7 +75,7 @@ func (k EnvelopeKind) getMaxRequests() int {
 // request_id (1 + n), key_id (1 + n) and salt ‖ message (2 + n), and the
 // submitter's signature (64). A submitter's other kinds have a random nonce (16)
 // after submitter_id, so that no call gets the outcome of an earlier one. Their
-// requests have only the fields that Request describes. Version 2 has a seed (32)
+// requests have only the fields that Request describes. Versions 2 and 3 have a seed (32)
 // after submitter_id, from which all its salts derive.
 type Envelope struct {
 	Bytes []byte
@@ -114,8 +120,8 @@ func parseFields(data, receivedFrame []byte) (*Envelope, error) {
 	if len(data) <= EnvelopeHeaderSize || len(data) > MaxEnvelopeSize {
 		return nil, fmt.Errorf("envelope has %d bytes, expected %d to %d", len(data), EnvelopeHeaderSize+1, MaxEnvelopeSize)
 	}
-	if data[0] != envelopeVersion && (data[0] != seededEnvelopeVersion || EnvelopeKind(data[1]) != KindRequests) {
-		return nil, fmt.Errorf("envelope has version %d, expected %d, or %d for requests", data[0], envelopeVersion, seededEnvelopeVersion)
+	if data[0] != envelopeVersion && (!hasSeed(data[0]) || EnvelopeKind(data[1]) != KindRequests) {
+		return nil, fmt.Errorf("envelope has version %d, expected %d, or up to %d for requests", data[0], envelopeVersion, privateEnvelopeVersion)
 	}
 	envelope := &Envelope{
 		Bytes:      data,
@@ -151,7 +157,7 @@ func (e *Envelope) parseRequests(content []byte) error {
 	var seed []byte
 	if !input.ReadUint8LengthPrefixed(&submitterID) ||
 		(e.Kind != KindRequests && !input.Skip(envelopeNonceSize)) ||
-		(content[0] == seededEnvelopeVersion && !input.ReadBytes(&seed, saltSeedSize)) ||
+		(hasSeed(content[0]) && !input.ReadBytes(&seed, saltSeedSize)) ||
 		input.Empty() {
 		return errors.New("envelope has no request")
 	}
@@ -193,6 +199,15 @@ func (e *Envelope) GetRetainedSize() int {
 		return len(e.Bytes) + len(e.Frame)
 	}
 	return len(e.Bytes)
+}
+
+// GetMinRulesVersion returns the block version that must be active before a replica accepts the
+// envelope, or 0. Until then a party can go back to a program that cannot read it.
+func (e *Envelope) GetMinRulesVersion() uint8 {
+	if e.Bytes[0] == privateEnvelopeVersion {
+		return BlockVersion5
+	}
+	return 0
 }
 
 // IsValidAt reports whether a block with the given time may include the envelope.

@@ -65,6 +65,10 @@ func (b *EnvelopeBuilder) AddRequest(requestID, keyID string, message []byte) bo
 	return true
 }
 
+// PackPrivatePayouts gives a KindRequests envelope the version whose frame packs them. The
+// caller must know that block version 5 is active.
+func (b *EnvelopeBuilder) PackPrivatePayouts() { b.version = privateEnvelopeVersion }
+
 // Sign returns the envelope's bytes. The builder must not be used afterwards.
 func (b *EnvelopeBuilder) Sign(clusterID Digest, notAfter time.Time, submitterKey ed25519.PrivateKey) []byte {
 	putEnvelopeHeader(b.data, b.version, b.kind, notAfter)

@@ -22,7 +22,9 @@ import (
 // request. Each message is packed by itself, so a caller who chooses one message and
 // sees the frame's size cannot test guesses about the others.
 const (
-	packedFrameVersion    = 0x81
+	packedFrameVersion = 0x81
+	// privateFrameVersion takes its place for an envelope of privateEnvelopeVersion.
+	privateFrameVersion   = 0x82
 	packedFrameHeaderSize = 1 + 4 + 2 + 1
 
 	// maxFrameExpansion keeps a short frame from claiming a large buffer. The densest
@@ -36,7 +38,9 @@ const (
 var errMalformedFrame = errors.New("envelope frame is malformed")
 
 // IsPackedFrame reports whether frame differs from the bytes of its envelope.
-func IsPackedFrame(frame []byte) bool { return len(frame) > 0 && frame[0] == packedFrameVersion }
+func IsPackedFrame(frame []byte) bool {
+	return len(frame) > 0 && (frame[0] == packedFrameVersion || frame[0] == privateFrameVersion)
+}
 
 func getRequestCount(packedFrame []byte) int { return int(binary.BigEndian.Uint16(packedFrame[5:])) }
 
@@ -90,7 +94,7 @@ func DecodeFrame(frame []byte) ([]byte, error) {
 		return nil, errMalformedFrame
 	}
 	var salts []byte
-	if header[0] == seededEnvelopeVersion {
+	if hasSeed(header[0]) {
 		if len(header) < saltSeedSize {
 			return nil, errMalformedFrame
 		}
@@ -108,7 +112,11 @@ func DecodeFrame(frame []byte) ([]byte, error) {
 		} else {
 			data = append(data, reader.ReadBytes(SaltSize)...)
 		}
-		data = unpackMessage(reader, data, id, keyID)
+		if frame[0] == privateFrameVersion {
+			data = unpackPrivateMessage(reader, data, id, keyID)
+		} else {
+			data = unpackMessage(reader, data, id, keyID)
+		}
 		if !reader.IsValid() || len(data) > size {
 			return nil, errMalformedFrame
 		}
@@ -145,7 +153,11 @@ func (e *Envelope) encodeFrame(receivedFrame []byte) []byte {
 func (e *Envelope) appendPackedFrame(frame []byte) []byte {
 	first := &e.Requests[0]
 	header := e.Bytes[:first.OpeningOffset-2-len(first.KeyID)-1-len(first.ID)-1]
-	frame = append(frame, packedFrameVersion)
+	version := byte(packedFrameVersion)
+	if header[0] == privateEnvelopeVersion {
+		version = privateFrameVersion
+	}
+	frame = append(frame, version)
 	frame = binary.BigEndian.AppendUint32(frame, uint32(len(e.Bytes)))
 	frame = binary.BigEndian.AppendUint16(frame, uint16(len(e.Requests)))
 	writer := textcode.NewWriter(append(frame, byte(len(header))))
@@ -156,10 +168,14 @@ func (e *Envelope) appendPackedFrame(frame []byte) []byte {
 		request := &e.Requests[position]
 		packID(writer, request.ID, previous.ID)
 		packID(writer, request.KeyID, previous.KeyID)
-		if header[0] != seededEnvelopeVersion {
+		if !hasSeed(header[0]) {
 			writer.WriteBytes(request.Opening[:SaltSize])
 		}
-		packMessage(writer, request)
+		if version == privateFrameVersion {
+			packPrivateMessage(writer, request)
+		} else {
+			packMessage(writer, request)
+		}
 		previous = request
 	}
 	return writer.Flush()

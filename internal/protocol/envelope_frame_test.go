@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -29,6 +30,8 @@ var workloads = []struct {
 }{
 	{"bench", generateBenchPayout, 66},
 	{"realistic", generateRealisticPayout, 90},
+	{"private-bench", makePrivate(generateBenchPayout), 66},
+	{"private-realistic", makePrivate(generateRealisticPayout), 90},
 	{"incompressible", generateOpaqueRequest, 242},
 }
 
@@ -100,6 +103,18 @@ func generateRealisticPayout(random *rand.Rand, _ int) testRequest {
 	}, random)
 }
 
+// makePrivate gives the payouts of generate version 4.
+func makePrivate(generate func(*rand.Rand, int) testRequest) func(*rand.Rand, int) testRequest {
+	return func(random *rand.Rand, number int) testRequest {
+		request := generate(random, number)
+		payout := assert.RequireValue(receipt.ParsePayout(request.Message))
+		payout.ExecutingBank = cmp.Or(payout.ExecutingBank, "BANKDEFF")
+		payout.BlindingID, payout.InstructionHash = "5c1f09ae", receipt.HashInstruction(nil, request.Message)
+		request.Message = assert.RequireValue(payout.BuildMessage())
+		return request
+	}
+}
+
 func generateOpaqueRequest(random *rand.Rand, number int) testRequest {
 	request := generateBenchPayout(random, number)
 	request.Message = make([]byte, 230)
@@ -118,9 +133,13 @@ func generateRequests(generate func(*rand.Rand, int) testRequest, count int) []t
 	return requests
 }
 
+// signRequests selects the envelope's version as the SDK does.
 func signRequests(requests ...testRequest) *protocol.Envelope {
 	builder := protocol.NewEnvelopeBuilder("backend")
 	for _, request := range requests {
+		if receipt.IsPrivate(request.Message) {
+			builder.PackPrivatePayouts()
+		}
 		builder.AddRequest(request.ID, request.KeyID, request.Message)
 	}
 	return assert.RequireValue(protocol.ParseEnvelope(builder.Sign(testClusterID, testNotAfter, submitterKey)))
@@ -162,6 +181,23 @@ var payoutMessages = []string{
 	`{"amount":"1.00","beneficiary":"B","currency":"EUR","executing_bank":"BNPAFRPP","key_id":"key","reference":"0123456789abcdef0123456789abcdef","replaces":"550e8400-e29b-41d4-a716-446655440000","request_id":"id","type":"custody/payout/v3"}`,
 }
 
+const privateMessage = `{"amount":"1.00","blinding_id":"5c1f09ae","currency":"EUR","executing_bank":"BNPAFRPP","instruction_hash":"47DEQpj8HBSa+/TImW+5JCeuQeRkm5NMpJWZG3hSuFU=",` +
+	`"key_id":"key","pay_by":"2027-01-15","replaces":"first","request_id":"id","type":"custody/payout/v4"}`
+
+func TestOnlyEnvelopeVersion3PacksPrivatePayouts(t *testing.T) {
+	requests := []testRequest{{ID: "id", KeyID: "key", Message: []byte(privateMessage)}, {ID: "id", KeyID: "key", Message: []byte(payoutMessages[1])}, {ID: "id", KeyID: "key", Message: []byte("opaque")}}
+	if earlier := signSaltedRequests(requests...); earlier.GetMinRulesVersion() != 0 || earlier.Frame[0] != 0x81 || !bytes.Contains(earlier.Frame, []byte(privateMessage)) {
+		t.Errorf("frame is %q, expected version 0x81 with the whole message", earlier.Frame)
+	}
+	envelope := signRequests(requests...)
+	requireRoundTrip(t, envelope)
+	// A change of this digest is a change of a stored format. It omits the random seed and the signature.
+	stream := envelope.Frame[8+int(envelope.Frame[7])+64:]
+	if digest := fmt.Sprintf("%.8x", sha256.Sum256(stream)); envelope.GetMinRulesVersion() != protocol.BlockVersion5 || envelope.Frame[0] != 0x82 || digest != "ed67f79f55d8edf9" {
+		t.Errorf("frame has version %#x and digest %s, and needs the rules %d", envelope.Frame[0], digest, envelope.GetMinRulesVersion())
+	}
+}
+
 func TestEveryPayoutVersionIsPacked(t *testing.T) {
 	for _, message := range payoutMessages {
 		request := testRequest{ID: "id", KeyID: "key", Message: []byte(message)}
@@ -174,10 +210,10 @@ func TestEveryPayoutVersionIsPacked(t *testing.T) {
 }
 
 func TestDamagedPayoutsSurviveTheirFrame(t *testing.T) {
-	for _, message := range payoutMessages {
+	for _, message := range append(payoutMessages, privateMessage) {
 		var requests []testRequest
 		for offset := range len(message) {
-			for _, altered := range []string{message[:offset+1], message[:offset] + message[offset+1:], message[:offset] + "\\" + message[offset:], message[:offset] + "\"" + message[offset+1:], message[:offset] + "\x00" + message[offset+1:]} {
+			for _, altered := range []string{message[:offset+1], message[:offset] + message[offset+1:], message[:offset] + "\\" + message[offset:], message[:offset] + "\"" + message[offset+1:], message[:offset] + "\x00" + message[offset+1:], message[:offset] + "B" + message[offset+1:], message[:offset] + "\n" + message[offset:]} {
 				requests = append(requests, testRequest{ID: "id", KeyID: "key", Message: []byte(altered)})
 			}
 		}
@@ -205,7 +241,11 @@ func TestFrameSizeDoesNotConfirmAGuess(t *testing.T) {
 }
 
 func TestFrameCannotBePaddedOrInflated(t *testing.T) {
-	envelope := signRequests(generateRequests(generateBenchPayout, 3)...)
+	checkSingleFrame(t, signRequests(generateRequests(generateBenchPayout, 3)...))
+	checkSingleFrame(t, signRequests(generateRequests(makePrivate(generateBenchPayout), 3)...))
+}
+
+func checkSingleFrame(t *testing.T, envelope *protocol.Envelope) {
 	setSize := func(size int) []byte {
 		frame := bytes.Clone(envelope.Frame)
 		binary.BigEndian.PutUint32(frame[1:], uint32(size))
@@ -295,7 +335,7 @@ func FuzzParseFrame(f *testing.F) {
 }
 
 func FuzzFrameRoundTrip(f *testing.F) {
-	for _, message := range payoutMessages {
+	for _, message := range append(payoutMessages, privateMessage) {
 		f.Add("id", "id2", []byte(message))
 	}
 	f.Fuzz(func(t *testing.T, firstID, secondID string, message []byte) {

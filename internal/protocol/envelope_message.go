@@ -28,16 +28,20 @@ const (
 	fromText memberSource = iota
 	fromKeyID
 	fromRequestID
+	fromBlindingID
+	fromHash
 )
 
-// payoutTemplate lists the members before the type, in canonical order.
-var payoutTemplate = [...]struct {
+type templateMember struct {
 	// prefix is the text before the value. The first member has a brace for the comma.
 	prefix string
 	// presenceBit is 0 for a required member.
 	presenceBit uint64
 	source      memberSource
-}{
+}
+
+// payoutTemplate lists the members before the type, in canonical order.
+var payoutTemplate = [...]templateMember{
 	{`,"account":"`, hasAccount, fromText},
 	{`,"amount":"`, 0, fromText},
 	{`,"beneficiary":"`, 0, fromText},
@@ -63,8 +67,8 @@ func getPayoutSuffix(presence uint64) string {
 
 func packMessage(writer *textcode.Writer, request *Request) {
 	var texts [len(payoutTemplate)][]byte
-	presence, isPayout := splitPayout(request, &texts)
-	if !isPayout {
+	presence, suffix := splitMembers(request, payoutTemplate[:], texts[:])
+	if string(suffix) != getPayoutSuffix(presence) {
 		writer.WriteBits(uint64(len(request.GetMessage()))<<1, 1+messageSizeBits)
 		writer.WriteBytes(request.GetMessage())
 		return
@@ -77,14 +81,15 @@ func packMessage(writer *textcode.Writer, request *Request) {
 	}
 }
 
-// splitPayout sets texts to the private members, if the message fits the template.
-func splitPayout(request *Request, texts *[len(payoutTemplate)][]byte) (presence uint64, isPayout bool) {
+// splitMembers sets texts to the members that do not follow from the request, and returns the rest
+// of the message. That is nil if the message does not fit template.
+func splitMembers(request *Request, template []templateMember, texts [][]byte) (presence uint64, suffix []byte) {
 	rest, delimiter := request.GetMessage(), byte('{')
-	for i := range payoutTemplate {
-		member := &payoutTemplate[i]
+	for i := range template {
+		member := &template[i]
 		if len(rest) < len(member.prefix) || rest[0] != delimiter || string(rest[1:len(member.prefix)]) != member.prefix[1:] {
 			if member.presenceBit == 0 {
-				return 0, false
+				return 0, nil
 			}
 			continue
 		}
@@ -94,14 +99,14 @@ func splitPayout(request *Request, texts *[len(payoutTemplate)][]byte) (presence
 		case length < 0,
 			member.source == fromKeyID && !bytes.Equal(rest[:length], request.KeyID),
 			member.source == fromRequestID && !bytes.Equal(rest[:length], request.ID):
-			return 0, false
-		case member.source == fromText:
+			return 0, nil
+		case member.source != fromKeyID && member.source != fromRequestID:
 			texts[i] = rest[:length]
 		}
 		presence |= member.presenceBit
 		rest, delimiter = rest[length+1:], ','
 	}
-	return presence, string(rest) == getPayoutSuffix(presence)
+	return presence, rest
 }
 
 // findClosingQuote returns the offset of the first unescaped quote, or -1.
@@ -124,9 +129,15 @@ func unpackMessage(reader *textcode.Reader, data, requestID, keyID []byte) []byt
 	if reader.ReadBits(1) == 0 {
 		return append(data, reader.ReadBytes(uint(reader.ReadBits(messageSizeBits)))...)
 	}
-	presence, start := reader.ReadBits(optionalMemberBits), len(data)
-	for i := range payoutTemplate {
-		member := &payoutTemplate[i]
+	presence := reader.ReadBits(optionalMemberBits)
+	return append(unpackMembers(reader, payoutTemplate[:], presence, data, requestID, keyID), getPayoutSuffix(presence)...)
+}
+
+// unpackMembers appends a payout up to its type.
+func unpackMembers(reader *textcode.Reader, template []templateMember, presence uint64, data, requestID, keyID []byte) []byte {
+	start := len(data)
+	for i := range template {
+		member := &template[i]
 		if presence&member.presenceBit != member.presenceBit {
 			continue
 		}
@@ -138,9 +149,11 @@ func unpackMessage(reader *textcode.Reader, data, requestID, keyID []byte) []byt
 			data = append(data, keyID...)
 		case fromRequestID:
 			data = append(data, requestID...)
+		case fromBlindingID, fromHash:
+			data = appendBinaryMember(reader, data, member.source)
 		}
 		data = append(data, '"')
 	}
 	data[start] = '{'
-	return append(data, getPayoutSuffix(presence)...)
+	return data
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/tlog/epochs"
+	"github.com/purlane/custody/receipt"
 )
 
 // An envelope is the requests that the parties order together. It is never replaced,
@@ -88,6 +89,10 @@ func (e *Engine) removeAbandoned(items []item) []item {
 
 func (e *Engine) encodeEnvelope(kind protocol.EnvelopeKind, items []item) *protocol.Envelope {
 	builder := protocol.NewEnvelopeBuilderOfKind(kind, e.config.SubmitterID)
+	isPrivate := func(candidate item) bool { return receipt.IsPrivate(candidate.Message) }
+	if kind == protocol.KindRequests && slices.ContainsFunc(items, isPrivate) && e.readiness.hasActiveRules(protocol.BlockVersion5) {
+		builder.PackPrivatePayouts()
+	}
 	for i := range items {
 		if request := &items[i].Request; !builder.AddRequest(request.RequestID, request.KeyID, request.Message) {
 			panic(fmt.Sprintf("sdk: request %d of %d exceeds an envelope limit", i, len(items)))

@@ -113,6 +113,20 @@ func (t *readinessTracker) listAnswers(now time.Time) (answers [protocol.PartyCo
 	return t.answers, answered
 }
 
+// hasActiveRules reports whether three parties, and so an honest one, have applied the rules of
+// blockVersion. An old answer counts too, since rules stay active.
+func (t *readinessTracker) hasActiveRules(blockVersion uint8) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	count := 0
+	for _, answer := range t.answers {
+		if answer.GetRulesVersion() >= uint32(blockVersion) {
+			count++
+		}
+	}
+	return count >= protocol.WeakQuorum
+}
+
 // checkLogKey fails if three parties, and so an honest one, name a log key other than logKey.
 func (t *readinessTracker) checkLogKey(logKey ed25519.PublicKey, now time.Time) error {
 	answers, answered := t.listAnswers(now)

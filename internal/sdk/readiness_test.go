@@ -11,6 +11,8 @@ import (
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/protocoltest"
+	"github.com/purlane/custody/test/payoutcases"
 )
 
 func TestReadinessNeedsThreeOfFiveReportsOfCause(t *testing.T) {
@@ -81,6 +83,18 @@ func TestReadinessNamesALimitThatThreePartiesState(t *testing.T) {
 		tracker.recordAnswer(1, new(wire.Readiness), now)
 		if err := tracker.checkRefusals("backend", now); err != nil {
 			t.Errorf("the error after an answer is %v, expected none", err)
+		}
+	}
+}
+
+func TestPrivatePackingNeedsThreeReportsOfItsRules(t *testing.T) {
+	engine := &Engine{config: Config{SubmitterID: "backend", SubmitterKey: protocoltest.DeriveKey("backend")}}
+	items := []item{{Request: Request{RequestID: "a", KeyID: "key-0", Message: []byte(payoutcases.Version4)}}}
+	for party := protocol.PartyID(1); party <= protocol.WeakQuorum; party++ {
+		engine.readiness.recordAnswer(party, &wire.Readiness{RulesVersion: protocol.BlockVersion5}, time.Time{})
+		engine.readiness.recordAnswer(party+protocol.WeakQuorum, &wire.Readiness{RulesVersion: protocol.BlockVersion4}, time.Time{})
+		if version := engine.encodeEnvelope(protocol.KindRequests, items).GetMinRulesVersion(); (version != 0) != (party == protocol.WeakQuorum) {
+			t.Errorf("the envelope needs the rules %d after %d reports", version, party)
 		}
 	}
 }

@@ -34,7 +34,7 @@ func formatPrivateRow(requestID, replacesID string, pairs ...string) string {
 // platform runs the commands of a platform and of its bank in the directory of their cluster.
 type platform struct {
 	*cluster.Cluster
-	t         *testing.T
+	t         testing.TB
 	directory string
 }
 
@@ -119,7 +119,10 @@ func TestPrivatePayoutsArePaidOnceAndReachNoParty(t *testing.T) {
 	p.CheckLogged(t, protocol.AllParties, []*receipt.Receipt{signed})
 	assert.RequireNoError(t, p.Stop())
 	for _, id := range protocol.AllParties.ListMembers() {
-		content := p.readPartyData(id)
+		content, hasPacking := p.readPartyData(id)
+		if !hasPacking {
+			t.Errorf("%s has no envelope that packs private payouts", id)
+		}
 		if !bytes.Contains(content, []byte(clearPayee)) || !bytes.Contains(content, signed.Message) {
 			t.Fatalf("the search misses a message that %s has stored", id)
 		}
@@ -132,7 +135,8 @@ func TestPrivatePayoutsArePaidOnceAndReachNoParty(t *testing.T) {
 }
 
 // readPartyData returns a stopped party's files and logs, and its unpacked envelopes, whose text the files do not show.
-func (p *platform) readPartyData(id protocol.PartyID) (content []byte) {
+// hasPacking means that an envelope has the version that packs private payouts.
+func (p *platform) readPartyData(id protocol.PartyID) (content []byte, hasPacking bool) {
 	party := p.GetParty(id)
 	var paths []string
 	for _, process := range party.ListProcesses() {
@@ -153,6 +157,9 @@ func (p *platform) readPartyData(id protocol.PartyID) (content []byte) {
 		_, envelopes, err := store.ReadBlock(height)
 		assert.RequireNoError(p.t, err)
 		content = append(content, slices.Concat(envelopes...)...)
+		for _, data := range envelopes {
+			hasPacking = hasPacking || assert.RequireValue(protocol.ParseEnvelope(data)).GetMinRulesVersion() == protocol.BlockVersion5
+		}
 	}
-	return content
+	return content, hasPacking
 }

@@ -257,7 +257,9 @@ type Readiness struct {
 	// The time of the sender's last applied block.
 	BlockTimestampMs int64 `protobuf:"varint,6,opt,name=block_timestamp_ms,json=blockTimestampMs,proto3" json:"block_timestamp_ms,omitempty"`
 	// The log's public key; it is empty until the genesis ceremony ends.
-	LogKey        []byte `protobuf:"bytes,7,opt,name=log_key,json=logKey,proto3" json:"log_key,omitempty"`
+	LogKey []byte `protobuf:"bytes,7,opt,name=log_key,json=logKey,proto3" json:"log_key,omitempty"`
+	// The block version of the sender's last applied rules entry. An earlier program omits it.
+	RulesVersion  uint32 `protobuf:"varint,8,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +341,13 @@ func (x *Readiness) GetLogKey() []byte {
 		return x.LogKey
 	}
 	return nil
+}
+
+func (x *Readiness) GetRulesVersion() uint32 {
+	if x != nil {
+		return x.RulesVersion
+	}
+	return 0
 }
 
 type PartyProblem struct {
@@ -427,7 +436,7 @@ const file_status_proto_rawDesc = "" +
 	"\bTreeHead\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x12\n" +
-	"\x04root\x18\x03 \x01(\fR\x04root\"\x97\x02\n" +
+	"\x04root\x18\x03 \x01(\fR\x04root\"\xbc\x02\n" +
 	"\tReadiness\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12!\n" +
 	"\fsubmitter_id\x18\x02 \x01(\tR\vsubmitterId\x12+\n" +
@@ -435,7 +444,8 @@ const file_status_proto_rawDesc = "" +
 	"\bproblems\x18\x04 \x03(\v2\x18.custody.v1.PartyProblemR\bproblems\x12\"\n" +
 	"\fcontributing\x18\x05 \x01(\bR\fcontributing\x12,\n" +
 	"\x12block_timestamp_ms\x18\x06 \x01(\x03R\x10blockTimestampMs\x12\x17\n" +
-	"\alog_key\x18\a \x01(\fR\x06logKey\"b\n" +
+	"\alog_key\x18\a \x01(\fR\x06logKey\x12#\n" +
+	"\rrules_version\x18\b \x01(\rR\frulesVersion\"b\n" +
 	"\fPartyProblem\x12\x14\n" +
 	"\x05party\x18\x01 \x01(\rR\x05party\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12&\n" +

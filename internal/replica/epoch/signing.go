@@ -40,6 +40,7 @@ func (e *Epoch) assembleSigning() {
 		BuildReadiness: func(key ed25519.PublicKey) *wire.Readiness {
 			readiness := e.config.Heartbeats.BuildReadiness(e.config.Machine, key)
 			readiness.BlockTimestampMs, readiness.LogKey = int64(e.chain.GetLastBlock().TimestampMS), e.getLogPublicKey()
+			readiness.RulesVersion = uint32(e.config.Machine.GetRulesVersion())
 			return readiness
 		},
 		WaitForHead:  e.collector.WaitForHead,

@@ -7,6 +7,7 @@ import (
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/ordering/mempool"
+	"github.com/purlane/custody/test/assert"
 )
 
 func TestActivationIsAdmittedOnlyWithSupportAndOutlastsARestart(t *testing.T) {
@@ -37,4 +38,21 @@ func TestActivationIsAdmittedOnlyWithSupportAndOutlastsARestart(t *testing.T) {
 			t.Errorf("%s has version %d, expected %d", id, version, protocol.MaxBlockVersion)
 		}
 	}
+}
+
+func TestEnvelopeVersion3IsAdmittedOnlyAfterTheActivation(t *testing.T) {
+	c := startCluster(t)
+	builder := protocol.NewEnvelopeBuilder("backend")
+	builder.AddRequest("a", "k", []byte("m"))
+	builder.PackPrivatePayouts()
+	envelope := assert.RequireValue(protocol.ParseEnvelope(builder.Sign(identities.Genesis.ClusterID(), getNotAfter(), submitterKey)))
+	host := c.parties[1].host.Load()
+	assert.CheckErrorText(t, host.Submit(envelope), "rules that are not active")
+
+	c.supportsNewRules.Store(true)
+	activation := wrapProposal(governance.ActivateRules(protocol.BlockVersion5, 0))
+	c.checkNoError(host.Submit(activation))
+	c.waitUntilApplied(activation)
+	c.checkNoError(host.Submit(envelope))
+	c.waitUntilApplied(envelope)
 }

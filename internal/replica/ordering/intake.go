@@ -29,6 +29,7 @@ func (h *Host) addEnvelope(envelope *protocol.Envelope, source protocol.PartyID)
 	}
 	prepared := h.config.Machine.Prepare(envelope)
 	verification := mempool.Verification{Err: h.checkAdmission(prepared), EffectKey: prepared.EffectKey}
+	verification.IsPremature = envelope.GetMinRulesVersion() > h.config.Machine.GetRulesVersion()
 	return h.callLoop(func() error {
 		err := h.loop.pool.AddVerified(envelope, source, verification)
 		if err == nil {

@@ -19,6 +19,7 @@ var (
 	errUnrequested = fmt.Errorf("%w: it was not requested", ErrNotAdmitted)
 	errExpired     = fmt.Errorf("%w: its not_after is before the last block's time", ErrNotAdmitted)
 	errShortLived  = fmt.Errorf("%w: its not_after is too close to have it ordered", ErrNotAdmitted)
+	errPremature   = fmt.Errorf("%w: its version needs rules that are not active", ErrNotAdmitted)
 	errCopy        = fmt.Errorf("%w: it holds another envelope with the same content", ErrFull)
 )
 
@@ -26,6 +27,9 @@ var (
 type Verification struct {
 	// Err is the reason why the local state or clock does not admit the envelope.
 	Err error
+	// IsPremature means that the local state lacks the rules for the envelope's version. No
+	// acknowledgement overrides that, since the spool must stay readable for the previous program.
+	IsPremature bool
 	// EffectKey is equal for envelopes of which only the first can have an
 	// effect, and empty for an envelope that has no such copies.
 	EffectKey string
@@ -82,6 +86,8 @@ func (c *Core) checkAcceptance(target *entry, envelope *protocol.Envelope, sourc
 	case target.isFinalized():
 		// The fetch lookahead bounds these, and Offer has checked a direct one.
 		return nil
+	case verification.IsPremature:
+		return errPremature
 	case envelope.NotAfterMS < c.chain.appliedTimeMS:
 		return errExpired
 	case verification.Err != nil && !target.hasHonestHolder():

@@ -36,3 +36,18 @@ func TestExpiringCopiesDoNotKeepProposalUnordered(t *testing.T) {
 		}
 	}
 }
+
+func TestNoAcknowledgementOverridesTheRules(t *testing.T) {
+	c := newCluster(t)
+	c.withoutRules = protocol.NewPartySet(6, 7)
+	envelope := c.submitTo(c.createEnvelope("a", 100), 1)
+	c.advanceTime(time.Second)
+	requireEqual(t, "ready parties", c.listReady(envelope), protocol.AllParties&^c.withoutRules)
+
+	// Both lag behind the activation. One applies it, and the other learns of the envelope's block.
+	c.withoutRules = protocol.NewPartySet(7)
+	c.cores[7].AddFinalized([]protocol.FinalizedBlock{{Block: c.createBlock(1, envelope)}})
+	c.advanceTime(3 * time.Second)
+	requireEqual(t, "whether party 6 is ready", c.listReady(envelope).Contains(6), true)
+	requireEqual(t, "applied height of party 7", c.appliedHeights[7], 1)
+}

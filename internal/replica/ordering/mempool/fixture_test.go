@@ -23,6 +23,9 @@ var (
 
 // cluster runs seven cores in virtual time, with instant disks and no consensus.
 type cluster struct {
+	// withoutRules holds the parties for which every envelope is premature.
+	withoutRules protocol.PartySet
+
 	t       *testing.T
 	now     time.Time
 	cores   [protocol.PartyCount + 1]*Core
@@ -75,7 +78,7 @@ func (c *cluster) addEnvelope(to protocol.PartyID, envelope *protocol.Envelope, 
 	if isNeeded, err := c.cores[to].Offer(envelope, source); !isNeeded {
 		return err
 	}
-	return c.cores[to].AddVerified(envelope, source, Verification{Err: c.admissionErrs[to], EffectKey: c.effectKey})
+	return c.cores[to].AddVerified(envelope, source, Verification{Err: c.admissionErrs[to], IsPremature: c.withoutRules.Contains(to), EffectKey: c.effectKey})
 }
 
 // submitTo sends a direct copy to each of parties, or to all if there is none.
