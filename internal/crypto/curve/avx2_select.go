@@ -9,7 +9,7 @@ import (
 	"unsafe"
 )
 
-// halfWordTable is the generator's table, transposed so that 32 bits of all entries of
+// halfWordTable is the table of G/8, transposed so that 32 bits of all entries of
 // a row fill four registers. AVX2 can permute only that width by a vector of indexes.
 type halfWordTable struct {
 	// rows is indexed by row, coordinate and half-word. Each value is XORed with that of identity.
@@ -22,7 +22,7 @@ type halfWordTable struct {
 type permutedHalfWord [4][laneCount]uint32
 
 var getHalfWordTable = sync.OnceValue(func() *halfWordTable {
-	source, table := newFixedBaseTable(&generatorPoint, permutedWindowBits), new(halfWordTable)
+	source, table := newWitnessTable(permutedWindowBits), new(halfWordTable)
 	for coordinate := range table.identity {
 		for k := range table.identity[coordinate] {
 			identity := binary.LittleEndian.Uint32(source.getRow(0)[0][coordinate][4*k:])

@@ -8,7 +8,7 @@ import (
 	"sync"
 )
 
-// wordTable is the generator's table, transposed so that one word of all
+// wordTable is the table of G/8, transposed so that one word of all
 // entries of a row fills four registers.
 type wordTable struct {
 	// rows is indexed by row, coordinate and word.
@@ -21,7 +21,7 @@ type wordTable struct {
 type permutedWord [4][laneCount]uint64
 
 var getWordTable = sync.OnceValue(func() *wordTable {
-	source, table := newFixedBaseTable(&generatorPoint, permutedWindowBits), new(wordTable)
+	source, table := newWitnessTable(permutedWindowBits), new(wordTable)
 	for rowIndex := range table.rows {
 		for i, entry := range source.getRow(uint(rowIndex))[1:] {
 			for coordinate := range entry {

@@ -10,7 +10,11 @@ import (
 // address depends on them. Projective coordinates reveal bits of the scalar, so only
 // affine encodings leave it.
 
-var cofactorInverse = new(edwards25519.Scalar).Invert(NewSmallScalar(8))
+// newWitnessTable returns the multiples of G/8, which is the witness of the generator.
+func newWitnessTable(windowBits uint) *fixedBaseTable {
+	cofactorInverse := new(edwards25519.Scalar).Invert(NewSmallScalar(8))
+	return newFixedBaseTable(NewPoint(new(edwards25519.Point).ScalarBaseMult(cofactorInverse)), windowBits)
+}
 
 // DeriveSecrets sets group to the secrets from firstIndex on. firstIndex is even.
 type DeriveSecrets func(group []edwards25519.Scalar, firstIndex int)
@@ -33,9 +37,6 @@ func (w *workspace) computeWitnesses(encodings []byte, deriveSecrets DeriveSecre
 		for start, end := range w.iterateGroups(len(products)) {
 			group := w.secrets[:end-start]
 			deriveSecrets(group, offset+start)
-			for lane := range group {
-				group[lane].Multiply(&group[lane], cofactorInverse)
-			}
 			w.loadScalars(group)
 			w.multiplyGenerator(products[start:end], countWindows(w.getSecretWindowBits()))
 		}
@@ -43,7 +44,7 @@ func (w *workspace) computeWitnesses(encodings []byte, deriveSecrets DeriveSecre
 	}
 }
 
-// multiplyGenerator multiplies G by the low windowCount digits of the loaded scalars.
+// multiplyGenerator multiplies G/8 by the low windowCount digits of the loaded scalars.
 func (w *workspace) multiplyGenerator(products []Point, windowCount uint) {
 	w.loadPoints(&w.point, []Point{identityPoint})
 	for i := range windowCount {

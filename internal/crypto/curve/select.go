@@ -22,7 +22,7 @@ type scannedColumn [scannedRowLength][6]uint64
 type scannedTable [(scalarBitCount + scannedWindowBits) / scannedWindowBits][2]scannedColumn
 
 var getScannedTable = sync.OnceValue(func() *scannedTable {
-	source, table := newFixedBaseTable(&generatorPoint, scannedWindowBits), new(scannedTable)
+	source, table := newWitnessTable(scannedWindowBits), new(scannedTable)
 	for rowIndex := range table {
 		for j, entry := range source.getRow(uint(rowIndex)) {
 			for i := range 12 {
@@ -41,7 +41,7 @@ var getScannedTable = sync.OnceValue(func() *scannedTable {
 func (*scalarBackend) getSecretWindowBits() uint { return scannedWindowBits }
 
 // selectGeneratorMultiples sets each lane of q to the entry, in one row of the
-// generator's table, for the magnitude of its digit. It reads the whole row.
+// table of G/8, for the magnitude of its digit. It reads the whole row.
 func (b *scalarBackend) selectGeneratorMultiples(q *addendLanes, rowIndex uint, digits laneDigits) {
 	row := &getScannedTable()[rowIndex]
 	var masks [scannedRowLength]uint64

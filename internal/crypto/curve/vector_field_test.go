@@ -167,7 +167,7 @@ func FuzzVectorFieldMatchesScalar(f *testing.F) {
 }
 
 func TestVectorSelectionReturnsEveryEntryInEveryLane(t *testing.T) {
-	table, w := newFixedBaseTable(&generatorPoint, permutedWindowBits), acquireVectorWorkspace(t)
+	table, w := newWitnessTable(permutedWindowBits), acquireVectorWorkspace(t)
 	for rowIndex := range uint(permutedRowCount) {
 		row := table.getRow(rowIndex)
 		for first := range row {
