@@ -14,6 +14,8 @@ const (
 	responseTimeFactor = 5
 	// expectedResponseTime is the highest response time of a quorum that is not slow.
 	expectedResponseTime = keepaliveInterval * 6 / 5
+	// maxRiseFactor bounds the rise of the round trip that counts, in multiples of the excess over that.
+	maxRiseFactor = 2
 	// marginHalfLife is the time in which a raised margin decays by half. A shorter one replaces
 	// more leaders on starved hosts, and a longer one gives faulty leaders more time afterwards.
 	marginHalfLife = 4 * time.Second
@@ -67,11 +69,13 @@ func (c *Core) updateMargin() {
 // getMeasuredMargin returns the margin that the current measurement would ask for if it ended now.
 func (c *Core) getMeasuredMargin() time.Duration {
 	t := &c.timing
-	// The median round trip follows a slower disk only after three samples. The rise counts only
-	// since the finalization is due, because an idle party does not detect its own pause.
-	rise := min(t.lastRoundTrip-t.roundTrip, c.now-t.dueAt-t.roundTrip)
-	responseTime := max(c.now-c.estimator.measuringSince, 0) + max(rise, 0)
-	return min(t.roundTrip+responseTimeFactor*(responseTime-expectedResponseTime), maxMargin)
+	excess := max(c.now-c.estimator.measuringSince, 0) - expectedResponseTime
+	if excess > 0 {
+		// Slow disks that are out of phase show more in the round trip, whose median needs three
+		// samples to follow. One sample is easily wrong, so it can only amplify a late response.
+		excess += min(max(t.lastRoundTrip-t.roundTrip, 0), maxRiseFactor*excess)
+	}
+	return min(t.roundTrip+responseTimeFactor*excess, maxMargin)
 }
 
 // recordResponse is called for each message from a peer.
