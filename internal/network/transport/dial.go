@@ -24,6 +24,9 @@ const (
 	// A redial follows after 1/outageDivisor of the outage so far, which is a small part
 	// of the time that a peer needs to catch up after that outage.
 	outageDivisor = 64
+	// A replica of the previous release refuses a client without a Refusal, by closing its connection before the first byte. Each
+	// repetition adds refusalDelayStep to the redial delay, or the handshakes of excess clients would keep the others from reconnecting.
+	refusalDelayStep = 100 * time.Millisecond
 )
 
 var errStripeRefused = errors.New("the listener has no socket for another stripe")
@@ -163,14 +166,21 @@ func (i *Identity) joinStripe(conn *Conn, endpoint Endpoint, token joinToken) er
 // handle must keep receiving, since that is what detects a dead peer.
 func (i *Identity) Maintain(ctx context.Context, endpoint Endpoint, lane Lane, logger *slog.Logger, handle func(*Conn)) {
 	outageStart := time.Now()
+	unansweredCount := 0
 	for ctx.Err() == nil {
 		startTime := time.Now()
 		conn, err := i.Dial(ctx, endpoint, lane)
 		isConnected := err == nil
 		if isConnected {
+			connectedAt := conn.lastReadAt.Load()
 			handle(conn)
 			conn.Close()
 			err = context.Cause(conn.Context())
+			if lane == LaneClient && conn.lastReadAt.Load() == connectedAt {
+				unansweredCount++
+			} else {
+				unansweredCount = 0
+			}
 		}
 		logger.Debug("no connection", "address", endpoint.Address, "lane", lane, "error", err)
 		if !isConnected && endpoint.FallbackAddress != "" {
@@ -179,7 +189,7 @@ func (i *Identity) Maintain(ctx context.Context, endpoint Endpoint, lane Lane, l
 		if time.Since(startTime) > time.Second {
 			outageStart = time.Now()
 		}
-		delay := getRedialDelay(time.Since(outageStart))
+		delay := max(getRedialDelay(time.Since(outageStart)), min(time.Duration(unansweredCount-1)*refusalDelayStep, MaxRedialDelay))
 		if refusal, isRefusal := errors.AsType[*Refusal](err); isRefusal {
 			delay = max(refusal.RedialDelay, health.MinRetryDelay)
 		}
