@@ -205,7 +205,7 @@ func TestOverloadKeepsGoodputAndLatencyAtAnyBaseLatency(t *testing.T) {
 		m.runWrites(20*time.Second, 16_000, 8000)
 		m.takeResults()
 		m.runLoad(60*time.Second, 8000)
-		requireGoodput(t, m, 60*8000, latency+900*time.Millisecond, int(latency.Milliseconds()))
+		requireGoodput(t, m, 60*8000, min(latency+900*time.Millisecond, max(time.Second, 3*latency)), int(latency.Milliseconds()))
 	}
 }
 
@@ -273,7 +273,7 @@ func TestLookupsOnASlowLinkDisplaceNoPayout(t *testing.T) {
 func TestIdleClientAdmitsTheLargestBatchAfterOverload(t *testing.T) {
 	m := newQueueModel(1)
 	m.runWrites(10*time.Second, 5000, 1000)
-	m.runWrites(4*time.Second, 0, 1000)
+	m.runWrites(2*time.Second, 0, 1000)
 	if !m.isAdmittedAtOnce(load{requestCount: 15000, byteCount: 64 << 20}) {
 		t.Errorf("the batch has to wait with %+v in flight", m.clients[0].admission.getInFlight())
 	}

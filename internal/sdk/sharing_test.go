@@ -207,6 +207,8 @@ func TestLoadOfSeveralClientsBelowCapacityIsServedOnASlowCluster(t *testing.T) {
 			m.runWrites(30*time.Second, 12_000, 100_000)
 			// The gap delays the envelope, the ping that states the first demand, and the one that gets the larger grant.
 			requireNoRefusal(t, m, test.baseLatency+100*time.Millisecond+3*m.clients[0].grant.EnvelopeGap, clientCount, int(test.baseLatency.Milliseconds()))
+			m.runLoad(10*time.Second, 100_000)
+			requireNoRefusal(t, m, test.baseLatency+100*time.Millisecond, clientCount, int(test.baseLatency.Milliseconds()))
 		}
 	}
 }
@@ -237,7 +239,7 @@ func TestSubmitterThatKeepsSubmissionsOpenCausesNoRefusal(t *testing.T) {
 		m := newQueueModel(2)
 		m.baseLatency, m.clients[1].holdsSubmissions = baseLatency, true
 		m.clients[0].rates[classWrite], m.clients[1].rates[classWrite] = 12_000, 40_000
-		m.runLoad(30*time.Second, 45_000)
+		m.runLoad(60*time.Second, 45_000)
 		m.clients[1].refusalCounts = [classCount]int{}
 		requireNoRefusal(t, m, 7*time.Second, int(baseLatency.Milliseconds()))
 	}

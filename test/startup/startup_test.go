@@ -22,6 +22,7 @@ import (
 	"github.com/purlane/custody/internal/dev/loadgen"
 	"github.com/purlane/custody/internal/gateway"
 	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/operator/submit"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
@@ -39,6 +40,7 @@ const (
 	hostVariable = "CUSTODY_TEST_HOST"
 	// observationTime is how long a client keeps checking its readiness after its first receipt.
 	observationTime = 10 * time.Second
+	pollInterval    = 100 * time.Millisecond
 )
 
 var (
@@ -55,8 +57,7 @@ type hostPlan struct {
 // clientReport has times after hostPlan.StartAt.
 type clientReport struct {
 	ListedAt, ReadyAt, SignedAt time.Duration
-	// WasInterrupted means that CheckReady failed after ReadyAt. That is only reported, because a
-	// host at the lowest priority can be without CPU time for longer than an answer is valid.
+	// WasInterrupted means that CheckReady failed while the host lacked CPU time, which it gets at the lowest priority.
 	WasInterrupted bool
 	Error          string
 }
@@ -119,10 +120,28 @@ func runClient(configuration client.Config, startAt time.Time, report *clientRep
 		return err
 	}
 	report.SignedAt = time.Since(startAt)
-	for end := time.Now().Add(observationTime); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		report.WasInterrupted = report.WasInterrupted || !sdk.IsReady()
+	if err := observeReadiness(sdk, report); err != nil {
+		return err
 	}
 	return waitUntilReady(ctx, sdk)
+}
+
+// observeReadiness fails if the client is not ready although this process has had CPU time for as long as an answer is valid.
+func observeReadiness(sdk *client.Client, report *clientReport) error {
+	startTime := time.Now()
+	for starvedAt := startTime; time.Since(startTime) < observationTime; {
+		sleptAt := time.Now()
+		time.Sleep(pollInterval)
+		err := sdk.CheckReady()
+		if time.Since(sleptAt) > 2*pollInterval {
+			starvedAt = time.Now()
+		}
+		if err != nil && time.Since(starvedAt) > health.ResponseTimeout {
+			return fmt.Errorf("no longer ready: %w", err)
+		}
+		report.WasInterrupted = report.WasInterrupted || err != nil
+	}
+	return nil
 }
 
 func waitUntilReady(ctx context.Context, sdk *client.Client) error {
@@ -199,7 +218,7 @@ func TestClientsThatStartTogetherBecomeReadyAndSign(t *testing.T) {
 		listTimes, readyTimes, signTimes = append(listTimes, report.ListedAt), append(readyTimes, report.ReadyAt), append(signTimes, report.SignedAt)
 	}
 	t.Logf("%d clients signed; keys listed: %s; ready: %s; first receipt: %s", len(signTimes), describeTimes(listTimes), describeTimes(readyTimes), describeTimes(signTimes))
-	t.Logf("%d clients were briefly not ready afterwards", interruptedCount)
+	t.Logf("%d clients were briefly not ready while their host lacked CPU time", interruptedCount)
 	for problem, count := range countByProblem {
 		t.Errorf("%d clients: %s", count, problem)
 	}

@@ -336,10 +336,8 @@ func TestLateLeadersAtHighestMarginKeepPromisedLatency(t *testing.T) {
 }
 
 // startClusterWithFalseEchoes lets parties 6 and 7 add a second to every sample of the round trip.
-// An fsync takes no time, so every true sample is 30 to 32 ms.
 func startClusterWithFalseEchoes(t *testing.T) *simulation {
 	s := startCluster(t, 30*time.Millisecond)
-	s.diskDelay = 0
 	s.intercept = func(from, to *simHost, data []byte) bool {
 		if data[1] != typeProbe || from.id < 6 {
 			return true

@@ -1,0 +1,48 @@
+package sdk
+
+import (
+	"testing"
+	"time"
+)
+
+// The tests of this file have clusters with spare capacity, whose commits take up to 2 s.
+
+func TestClientsAdaptToAnyBaseLatency(t *testing.T) {
+	for clientCount, capacity := range map[int]int{1: 100_000, 2: 45_000, 4: 45_000} {
+		for _, latency := range baseLatencies {
+			m := newQueueModel(clientCount)
+			m.runWrites(3*time.Second, 12_000, capacity)
+			m.baseLatency = latency
+			m.runLoad(15*time.Second, capacity)
+			m.takeResults()
+			m.runLoad(10*time.Second, capacity)
+			requireNoRefusal(t, m, latency+100*time.Millisecond, clientCount, int(latency.Milliseconds()))
+			m.runLoad(20*time.Second, capacity)
+			requireNoRefusal(t, m, latency+100*time.Millisecond, clientCount, int(latency.Milliseconds()))
+		}
+	}
+}
+
+func TestBusyClientAdaptsToTheBaseLatencyBesideAQuietOne(t *testing.T) {
+	m := newQueueModel(2)
+	m.baseLatency = 1600 * time.Millisecond
+	m.clients[0].rates[classWrite], m.clients[1].rates[classWrite] = 12_000, 100
+	m.runLoad(15*time.Second, 100_000)
+	m.takeResults()
+	m.runLoad(30*time.Second, 100_000)
+	requireNoRefusal(t, m, m.baseLatency+100*time.Millisecond)
+}
+
+func TestReadsBesideSlowCommitsNeitherStarveNorDelayWrites(t *testing.T) {
+	for _, readRate := range []int{1000, 30_000} {
+		m := newQueueModel(1)
+		m.baseLatency = 400 * time.Millisecond
+		m.runWrites(5*time.Second, 12_000, 30_000)
+		m.clients[0].rates[classRead] = readRate
+		m.runLoad(10*time.Second, 30_000)
+		if count := m.getResults(classRead).totalAnswerCount; count < 500 {
+			t.Errorf("got %d reads in 10s at %d/s, expected at least 500", count, readRate)
+		}
+		requireNoRefusal(t, m, 600*time.Millisecond, readRate)
+	}
+}
