@@ -47,6 +47,7 @@ The test now runs the clients at the lowest priority. I kept the longer timeout,
 
 With the gateway's `BurstSize` of 15,000, all 400 had a receipt within 7.9 s (one run). In each run with 400 clients, up to 14 were briefly not ready afterwards. The test first failed on that, and now only reports it:
 it also happened to one of 40 clients on two cores, and the likely cause is that a process at the lowest priority reads no answer for 2 s. Separate machines were not measured.
+A [review](review-changed-tests.md) has confirmed that cause, and made the test fail in every other case.
 
 ## Descriptors
 

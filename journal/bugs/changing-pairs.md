@@ -1,6 +1,6 @@
 # Calls wait for over 2 s while the quorum needs a party that has just returned
 
-Status: deliberate. Rank 2.
+Status: open. Rank 2.
 
 **Found by** the model that ran the pause schedules on the reference network.
 
@@ -38,5 +38,7 @@ The misses with random pairs are of that kind, since their absences are a few se
 
 **Decision.** A returning party counts as one of the five only after the return bound, as the [security model](../../docs/security.md#returning-parties) now says. On fast links a [measured window](../catch-up-window.md) has since raised the rate of a catch-up.
 
-**Test.** `BenchmarkFaults` requires the return bound at each step of a schedule. `TestPairThatReturnsOnLimitedLinksCompletesTheQuorum` limits the links to 12 Mbit/s, of which its load takes about half, and needs a pair after 8 s.
-It requires that signing resumes with a correct history, which took 7.7 s. It was an expected failure of the 2 s, which that link cannot carry.
+**Why it is open.** The floor explains the long absences. It does not explain the misses with random pairs, and the return bound only describes them. They were not measured again after the measured window.
+
+**Test.** `TestChangingPairsKeepPromisedLatency` runs `random-pairs`, and is an expected failure that depends on timing. At its 1,000 payouts/s, the bug can show only on a slow host: one run on two cores had a worst window of 823 ms. `BenchmarkFaults` runs 12,000/s, and requires the return bound at each step.
+The test once required 2 s of a pair that had missed 3.2 MB on 12 Mbit/s, which that link cannot carry. That scenario now tests [the speed of the catch-up](slow-link-catch-up.md).

@@ -12,7 +12,6 @@ At 12 Mbit/s and 30 ms beside such peers it took over 30 s with and without the 
 **Fix.** Each connection measures its least round trip. Only an estimate that is 333 ms above the third-lowest of those counts as congestion, and the cap of a sample is relative to it too.
 At 350 ms beside two trickling peers, a catch-up now takes 5.5 to 7.5 s instead of 11.7 to 12.1, [together with the measured window](../catch-up-window.md).
 
-**What stays.** The case of 12 Mbit/s has [another cause](../catch-up-window.md#large-ranges-on-a-slow-link), and needs no trickling peer. It is improved by about a fifth, and not fixed: messages that are no payouts take two to four times as long as the link needs.
-That link has an eighth of the required bandwidth, so [Sizing](../../docs/reference/sizing.md#bandwidth) describes it.
+**What stays.** The case of 12 Mbit/s needs no trickling peer, and is [a bug of its own](slow-link-catch-up.md).
 
-**Test.** `TestDistantPeersAreNotTakenForCongestion` in `internal/replica/transfer` failed without the fix.
+**Test.** `TestDistantPeersAreNotTakenForCongestion` in `internal/replica/transfer`. A [reviewing model](../review-changed-tests.md) removed each half of the fix, and the test failed both times.

@@ -18,4 +18,4 @@ With two honest parties away all requesters stay exempt, for the reason in the [
 | No exemption, but the whole rate for each such requester | It costs nothing on 100 Mbit/s. But the fourth-fastest peer is then a returning one, whose own link is full, so the servers see congestion and stay at their floor on any link. |
 | An exemption only while no checkpoint is cosigned | Liars that do not vote stop the checkpoints in just these cases, so it removes little. |
 
-**Test.** `TestFaultyRequesterIsLimitedOnceTheHonestPartyFetches` fails without the fix. It replaces the expected failure that required a limit for a sole requester.
+**Test.** `TestFaultyRequesterIsLimitedOnceTheHonestPartyFetches` fails without the fix, as a [reviewing model](../review-changed-tests.md) has confirmed. It replaces the expected failure that required a limit for a sole requester.

@@ -76,15 +76,6 @@ func (r *run) runSchedule(name string, length time.Duration) {
 	}
 }
 
-// The links of 12 Mbit/s, and not the host, determine how long the returning pair fetches. The return bound needs faster ones.
-func TestPairThatReturnsOnLimitedLinksCompletesTheQuorum(t *testing.T) {
-	limited := newScheduleScenario("return-8s", time.Second)
-	limited.limitsBandwidth = true
-	if result := measureScenario(t, limited, testProfile.rate); len(result.returns) == 0 {
-		t.Error("no step of the schedule needed a returning party")
-	}
-}
-
 func (r *run) applyAction(id protocol.PartyID, action schedule.Action) {
 	switch party := r.GetParty(id); action {
 	case schedule.Pause:

@@ -1,0 +1,57 @@
+# Model review of the changed tests, the closed issues and the store's components
+
+A model that wrote none of these changes compared the fault, cluster and simulation tests with those of 9c60989, and read each issue that has left the list of known issues.
+Where a test had gone or changed, it ran the earlier one against the new code if that could be expressed. No person has reviewed this.
+
+## What was wrong
+
+| Change | Finding | Result |
+|---|---|---|
+| `TestRefusedClientRedialsWithIncreasingDelays` was replaced. | It fails against the new code, and a mixed cluster needs what it tests. | [Fixed](bugs/refused-by-release-redials-at-once.md), and the test is back. |
+| Returning parties were called deliberate. | The bug's own file says that the misses with random pairs are not inherent. | [Open again](bugs/changing-pairs.md). |
+| Its test lost its check of the latency. | The old limit was below the link's floor, so the test was wrong. The replacement had no limit. | It has one that the link allows, as an expected failure. |
+| The slow catch-up on 12 Mbit/s was only documented. | Three further changes did not fix it. | [Open](bugs/slow-link-catch-up.md). |
+| The known issue of restarts had lost its second case. | Nothing had fixed the 6.0 s for messages that are no payouts. | It is listed again. |
+| The test of starting clients only reported a lost readiness. | See below. | It fails again, unless the host lacked CPU time. |
+| The SDK's model lost three tests, and the rise of the base latency to 1.6 and 2 s. | They test behaviour, not the deleted estimator, and they pass. | They are in `slow_commits_test.go`. |
+| Three tests of that model had a higher limit, a shorter load or a longer pause. | The earlier values pass. | Restored. |
+| The tests of false echoes ran without fsync times. | They pass with them. | Restored. |
+
+**Readiness.** With 80 clients on two cores, the log of each failed check showed `1 of 7 parties answer` and the like. In the same seconds, a sleep of 100 ms in that process took up to 1.2 s. So the cause is the host's lowest priority.
+With the new rule, 2 of 40 and 24 of 80 clients lost their readiness, each within 2 s of the start of its observation or of such a late sleep.
+
+## What is weaker, for a reason that holds
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestLoadOfSeveralClientsBelowCapacityIsServedOnASlowCluster` | The limit rose by three envelope gaps. With 30 clients, the earlier one is missed by 60 to 190 ms. | The gap delays the first grants. The test now also requires the earlier limit after the start. |
+| `TestWaitersAreBounded` | The stall lasts 6 s instead of 3 s. | More requests are in flight, so the queue fills later. Its bound is the same. |
+| reads beside slow commits | They have no upper limit of 200 a second. | The cluster has spare capacity there, and the writes keep their limit. |
+| `TestStarvedHostsKeepPromisedLatency` | Its successor allows 4 s, as a firm limit. | Fewer than five hosts run for 77% of the time. Stops of 500 ms must keep 2 s. |
+| `TestClientsReplaceThoseOfAFailedHostAtTheirFirstRedial` | It allows one redial. | No replica can know of the failure sooner, and 1.5 s is within the promise. |
+| `TestHealthReports` | It uses 4,000 descriptors and 4,100 idle readers. | That is the new minimum, and the readers still exceed it. |
+
+## What is as strict
+
+- `TestInvalidHeaderBlockIsAConnectionError` checks the same code, now where the caller sees it. `TestCongestedLinkCausesNoHedgeByAge` only gained a round trip; its limits are the same.
+- The tests of the load share, of the counted leaders, of the contention and of older protocol versions tested mechanisms that are gone.
+- The simulation's checker and the list of planted bugs only grew. The power-loss test gained a seed.
+- The deleted expected failures for the read-ahead, the checkpoint sessions, the outage's backlog, the sole requester, the slow copies and the false penalty break no promise. Each behaviour still has a firm limit in a test.
+- The memory of an HTTP/2 connection is not smaller, but their number is now bounded by what the documented memory covers. That was not run with 20,000 connections.
+- The retired keys and the cloned signer need more than the two faulty parties, or count as one of them.
+
+Each of these tests failed when its fix was removed: `TestFaultyRequesterIsLimitedOnceTheHonestPartyFetches`, `TestDistantPeersAreNotTakenForCongestion`, `TestLowestRateFollowsTheEntryRate`,
+`TestWindowFillsTheLinkWithABoundedQueue`, `TestFreshSearchReadsOneRunAtAnySize`, and the test of the failover.
+
+## The store
+
+**Locks.** Storage, the index, the chain, the transfer and the durable files pass under the race detector. The mutexes for blocks and entries each had one calling goroutine, and the tree keeps its own. I found no further lost lock.
+
+**Filters.** The least setting holds 56 million entries, so I scaled the setting down by 1,024, and the index's runs with it. Seven real replicas then had a million entries, 18 times what their filters held, and 16 runs without a filter.
+Beside 800 requests a second, 5,000 retries and conflicts of old IDs were all exact, also while one replica was killed and started with another setting. 9c60989 then opened all seven stores, and answered 2,000 more exactly.
+It refuses a configuration with the setting, which the [upgrade](../docs/upgrading.md) now says.
+
+**Status.** Above 2,048 files, `complete` can be wrong for 10 s and one pass after a file is lost. Planned work then loses data only if all six other parties have lost the same file in that time. The same can happen between the status and the work.
+`store archive` does not read `complete`; it verifies each segment itself. I suspected that a pass without the list of attachments could miss an old loss. It cannot, because building that list reads each attachment. This part was read, and not run with so many files.
+
+**Catching up.** `obstruct-transfers`, `limited-pause` and `limited-wiped-disk` pass with the measured window.
