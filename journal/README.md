@@ -46,6 +46,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Payout messages and payout files](payout-messages.md)
 - [What a payout file says, but does not sign](payout-file-rules.md)
 - [Profiles, and rules instead of cases for payout files](payout-profiles.md)
+- [Payouts that the parties cannot read](private-payouts.md)
 - [Paying once: the bank's ledger](paying-once.md)
 - [Spellings of a UUID](uuid-spellings.md)
 - [Cancellation and ordered lookups](cancellation.md)

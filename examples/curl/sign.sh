@@ -1,6 +1,6 @@
 #!/bin/sh
-# Calls each route of the gateway. It prints four receipts, one a line, which the bank
-# BANKDEFF can pay, and a cancellation on standard error.
+# Signs, looks up and cancels payouts at a gateway. It prints five receipts, one a line, which the bank
+# BANKDEFF can pay if key-0 may debit DE02120300000000202051, and a cancellation on standard error.
 #
 #   examples/curl/sign.sh http://127.0.0.1:7400 DIR/gateway/token > receipts.jsonl
 #   custody verify --policy DIR/policy.txt receipts.jsonl
@@ -22,6 +22,15 @@ call_gateway() {
 			--header 'Content-Type: application/json' "$@" "$gateway_url$path"
 }
 
+# A private payout is plain fields, and no party sees its payee. The call has status 200 even if
+# some payouts fail, so check each result.
+results=$(call_gateway /v1/payouts --data '{"payouts": [{
+	"request_id": "example/payout-0", "key_id": "key-0", "amount": "12.5", "currency": "EUR", "executing_bank": "BANKDEFF",
+	"scheme": "sepa", "debtor_name": "Purlane Payments", "debtor_account": "DE02120300000000202051",
+	"beneficiary": "José Núñez", "account": "DE89 3704 0044 0532 0130 00", "reference": "Invoice 6"}]}')
+printf '%s' "$results" | jq --compact-output '.results[] | .receipt // error(.error.detail)'
+
+# The other routes take a message, all of which the parties see.
 # A payout message is JSON with sorted names and no white space. It names the
 # request's ID and key, and its amount has exactly the currency's decimals. A bank pays it
 # only if it has an account and names that bank.
@@ -39,7 +48,7 @@ result=$(call_gateway /v1/receipts/example%2Fpayout-1)
 printf '%s' "$result" | jq --compact-output --argjson request "$(build_request example/payout-1 key-0 12.50)" '
 	if .message == $request.message then . else error("another payout is logged: \(.message | @base64d)") end'
 
-# A batch has status 200 even if some requests fail, so check each result.
+# A batch of messages also has one result for each.
 results=$(call_gateway /v1/sign-batch --data "{\"requests\": [
 	$(build_request example/payout-2 key-0 7.00), $(build_request example/payout-3 key-1 9.00)]}")
 printf '%s' "$results" | jq --compact-output '.results[] | .receipt // error(.error.detail)'

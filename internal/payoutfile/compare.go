@@ -52,7 +52,8 @@ const (
 	// pay_by, lacks the account or the bank, or has another form of the bank's name. A replacement is safe.
 	RelationEquivalent
 	// RelationOtherPayout means that the message has another amount, or that the accounts are two valid and different
-	// IBANs. No other account and no name proves another payee, since each has several spellings.
+	// IBANs. No other account and no name proves another payee, since each has several spellings,
+	// and neither does the hash of an instruction.
 	RelationOtherPayout
 )
 
@@ -69,9 +70,6 @@ func ComparePayouts(expected, logged []byte) Relation {
 	}
 	if signed.Amount != row.Amount || signed.Account != row.Account && account.IsIBAN(signed.Account) && account.IsIBAN(row.Account) {
 		return RelationOtherPayout
-	}
-	if signed.LacksInstruction() {
-		return RelationUndecided // Two salts, or two spellings of one payee, also give two hashes.
 	}
 	signed.PayBy = row.PayBy
 	if signed.Account == "" {

@@ -133,6 +133,8 @@ func (v *validator) findColumnObjections() (excludesRows bool, err error) {
 			// Read without its scheme, a logged row would be sent to the parties with its payee.
 			verdict = lint.ColumnExcludesRows
 			advice = "a scheme makes every row a private payout, so give each row one, from the first on, or pass --ignore-column " + quoteArgument(c.name)
+		case findField(c.name) > int(fieldScheme) && !v.profile.isPrivate():
+			advice = "only a private payout has this field, so add the column scheme to sign it; " + advice
 		case verdict != lint.ColumnIsUnknown:
 			advice = "it looks like a field, a status or a unit, so a profile must use it, or list its values that permit payment"
 		case c.mayCompleteAccount:

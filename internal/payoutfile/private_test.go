@@ -51,6 +51,11 @@ func TestEmptySchemeLeavesTheFileWithoutAReading(t *testing.T) {
 	}
 }
 
+func TestPrivateFieldWithoutASchemeIsNotDropped(t *testing.T) {
+	_, _, err := readForSigning(t, strings.NewReplacer("Scheme,", "", "SEPA,", "").Replace(privateHeader+privateRow), ReadOptions{AcceptedValues: []string{"de02120300000000202051"}})
+	assert.CheckErrorText(t, err, "add the column scheme")
+}
+
 func TestRowThatItsSchemeCannotPayIsNotSigned(t *testing.T) {
 	for expected, pairs := range map[string][]string{
 		"line 2, column 5 (beneficiary): value has 81 characters, but the scheme sepa permits 70": {"José", strings.Repeat("x", 81)},

@@ -28,7 +28,7 @@ func TestClients(t *testing.T) {
 		}
 		bankDirectory := t.TempDir()
 		cluster.RequireNoError(t, os.WriteFile(filepath.Join(bankDirectory, "receipts.jsonl"), []byte(result.Stdout), 0o600))
-		cluster.RequireNoError(t, os.WriteFile(filepath.Join(bankDirectory, "keys.txt"), []byte("key-{0..1999}\n"), 0o600))
+		cluster.RequireNoError(t, os.WriteFile(filepath.Join(bankDirectory, "keys.txt"), []byte("key-{0..1999} debits "+debtorAccount+"\n"), 0o600))
 		runBank := func(arguments ...string) cluster.Result {
 			command := cluster.NewCommand(t, append([]string{"bank"}, append(arguments, "--state", "ledger", "--keys", "keys.txt")...)...)
 			command.Directory = bankDirectory
@@ -52,7 +52,7 @@ func TestClients(t *testing.T) {
 				t.Skip(err)
 			}
 		}
-		stderr := runExample(t, "3 accepted, 1 accepted earlier, 0 rejected", "sh", "examples/curl/sign.sh", c.Manifest.Gateway.URL, c.Manifest.Gateway.TokenFile)
+		stderr := runExample(t, "4 accepted, 1 accepted earlier, 0 rejected", "sh", "examples/curl/sign.sh", c.Manifest.Gateway.URL, c.Manifest.Gateway.TokenFile)
 		// curl reports a retried call on the preceding lines.
 		lines, cancellation := strings.Split(strings.TrimSpace(stderr), "\n"), new(receipt.Cancellation)
 		cluster.RequireNoError(t, cancellation.UnmarshalJSON([]byte(lines[len(lines)-1])))

@@ -98,6 +98,8 @@ func TestPrivatePayoutsArePaidOnceAndReachNoParty(t *testing.T) {
 	p.runCommand(0, "is cancelled", "cancel --expected other.csv d")
 	p.runCommand(1, "0 signed, 0 already signed, 3 refused", "sign --out other.jsonl other.csv")
 	p.runCommand(2, `account is "`+payeeAccount, "reconcile --policy policy.txt --key key-1 --expected other.csv receipts.jsonl")
+	p.writeFile("changed.csv", privateHeader+formatPrivateRow("a", "", "Hidden Debtor", "Other")+formatPrivateRow("b", "")+formatPrivateRow("c", ""))
+	p.runCommand(1, "unknown_payout", "monitor --policy policy.txt --once --state other-monitor --key key-1 --grace 0s --expected changed.csv --receipts receipts.jsonl")
 
 	// A changed instruction needs the user's statement that it is the same debt.
 	p.runCommand(0, "", "bank return --state ledger a")

@@ -29,6 +29,7 @@ import (
 	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/cluster"
+	"github.com/purlane/custody/test/payoutcases"
 	"github.com/purlane/custody/test/suite"
 )
 
@@ -199,6 +200,7 @@ func (l *testLog) testStatusPage(t *testing.T) {
 func (l *testLog) testPastedReceipts(t *testing.T, tab browser) {
 	signed := l.Sign(t, client.Request{RequestID: "pasted", KeyID: "key-1", Message: []byte(
 		`{"amount":"12.50","beneficiary":"<b>Café</b>","currency":"EUR","key_id":"key-1","reference":"","request_id":"pasted","type":"custody/payout/v1"}`)})
+	private := l.Sign(t, client.Request{RequestID: payoutcases.RequestID, KeyID: payoutcases.KeyID, Message: []byte(payoutcases.Version4)})
 	cancelled, err := l.Client.Cancel(t.Context(), "cancelled", "key-1")
 	cluster.RequireNoError(t, err)
 	const uuid = "0f8fad5b-d9cb-469f-a165-70867728950e"
@@ -212,6 +214,9 @@ func (l *testLog) testPastedReceipts(t *testing.T, tab browser) {
 	text := string(signed.AppendJSON(nil))
 	tab.submitLookup(t, "request", text, `(?s)^The receipt is valid\n.*EUR 12\.50.*<b>Café</b>`)
 	tab.saveScreenshot(t, "receipt")
+	tab.submitLookup(t, "receipt", string(private.AppendJSON(nil)), "^The receipt is valid, but it does not show the payee")
+	private.Instruction, private.InstructionSalt = []byte(payoutcases.Instruction), []byte(payoutcases.InstructionSalt)
+	tab.submitLookup(t, "receipt", string(private.AppendJSON(nil)), `(?s)^The receipt is valid\n.*José.*sepa.*Purlane.*DE02120300000000202051`)
 	tab.submitLookup(t, "request", text[:128], "not a complete receipt")
 	tab.submitLookup(t, "receipt", string(cancelled.Cancellation.AppendJSON(nil)), "^The cancellation is valid")
 	tab.submitLookup(t, "receipt", string(l.Sign(t, cluster.NewRequest(0)).AppendJSON(nil)), "not a payout")
