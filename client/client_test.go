@@ -193,7 +193,9 @@ func (c *fakeCluster) fillWindow(calls *sync.WaitGroup) []Request {
 			}
 		})
 		isWaiting := func() bool { return c.readMetric("custody_client_waiting_requests") > 0 }
-		waitUntil(c.t, "the batch is admitted or waits", func() bool { return isWaiting() || c.readMetric("custody_client_in_flight_requests") == float64(sentCount) })
+		waitUntil(c.t, "the batch is admitted or waits", func() bool {
+			return isWaiting() || c.readMetric("custody_client_in_flight_requests") == float64(sentCount)
+		})
 		if isWaiting() {
 			cancel()
 			waitUntil(c.t, "the batch has left", func() bool { return !isWaiting() })
