@@ -1,5 +1,7 @@
 # One base latency, and overload on slow links
 
+This window was [later replaced by credits](credits.md).
+
 ## Problem
 
 On links of 25 Mbit/s the accepted requests of an overload had a p99 of 3 to 9 s. Two clients at a base latency of 2 s refused half of their calls.
