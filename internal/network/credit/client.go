@@ -18,14 +18,8 @@ const (
 	// A commit counts as stalled once it has taken minStallTime, commitRoundTripCount round trips, and 1.5 times the latest one.
 	minStallTime         = 600 * time.Millisecond
 	commitRoundTripCount = 4
-	// A commit time of up to toleratedCommitTime never counts as queueing. Faulty peers or other tenants
-	// can take a party's processors and link too, and fewer credits would not shorten that wait.
-	toleratedCommitTime = 500 * time.Millisecond
-	// While commits wait for the party, the shared credits last for at most maxSharedDelay, unless that is less than minSharedCost.
-	maxSharedDelay = 600 * time.Millisecond
-	minSharedCost  = 512
-	// linkDecayTime is the age at which a link delay counts with 1/e.
-	linkDecayTime = 2 * time.Second
+	maxOverloadFactor    = 4
+	linkDecayTime        = 2 * time.Second
 )
 
 // Client is the account of one connection of a submitter.
@@ -72,12 +66,9 @@ func (c *Client) ComputeGrant(now time.Time, demand Demand) Grant {
 
 // computeLimit adds one envelope, which could otherwise take all of a small share.
 func (c *Client) computeLimit(now time.Time) float64 {
-	share := c.share
-	if c.getCommitDelay(now) > saturationDelay {
-		// initialCost can be far too much for a small party.
-		share *= min(max(c.window.throughput.getRate(now)*maxSharedDelay.Seconds(), minSharedCost)/initialCost, 1)
-	}
-	limit := c.computeOwnLimit(now) + share
+	// The share shrinks with a long queue, because initialCost can be far too much for a small party.
+	overloadFactor := min(max(float64(c.getCommitDelay(now))/float64(saturationDelay), 1), maxOverloadFactor)
+	limit := c.computeOwnLimit(now) + c.share/overloadFactor
 	if !c.isSaturated(now) && !c.throughput.hasMetQueue(now) {
 		// This is slow start. The rate starts at the same value and can double in each round, however slow the
 		// disks and the network are. The grant must last until the next pong, which is a round trip later.
@@ -104,7 +95,7 @@ func (c *Client) getCommitDelay(now time.Time) time.Duration {
 
 // computeCommitTime returns the part of a wait for a commit that is no queueing delay.
 func (c *Client) computeCommitTime(now time.Time, wait time.Duration) time.Duration {
-	return min(max(wait-c.getCommitDelay(now), min(wait, toleratedCommitTime)), maxCommitTime)
+	return min(max(wait-c.getCommitDelay(now), 0), maxCommitTime)
 }
 
 // getCommitTime returns the least one of the latest round. While there is spare capacity it also follows the oldest uncommitted
