@@ -11,6 +11,8 @@ import (
 
 const (
 	maxInFlightBytes = 128 << 20
+	// minReadCredits lets about 50 small lookups be in flight, however small the grant is.
+	minReadCredits = 80
 
 	// maxAnswerGap is the time without an answer after which the cluster is stalled.
 	maxAnswerGap = 500 * time.Millisecond
@@ -134,11 +136,14 @@ func (a *admission) hasRoom(now time.Time, class callClass) bool {
 		return false
 	}
 	queue, fractions := &a.queues[class], grantFractions[class]
-	totalLimit := fractions.total * a.grant.Limit
+	totalLimit, reservedLimit := fractions.total*a.grant.Limit, fractions.reserved*a.grant.Limit
+	if class == classRead {
+		reservedLimit = max(reservedLimit, minReadCredits)
+	}
 	if class == classLargeWrite && !a.lacksCapacity(now, class) && !a.isOverloaded(now, queue) {
 		totalLimit = max(totalLimit, credit.MaxCallCost)
 	}
-	return a.getSpentCredits() < totalLimit || queue.inFlight.getCost() < fractions.reserved*a.grant.Limit
+	return a.getSpentCredits() < totalLimit || queue.inFlight.getCost() < reservedLimit
 }
 
 // lacksCapacity reports whether the waiters of class wait for capacity, and not for the end of a stall or for a

@@ -301,3 +301,13 @@ func TestBacklogOfMessagesRefusesOnlyReads(t *testing.T) {
 	}
 	requireNoRefusal(t, m, m.baseLatency+busyGap)
 }
+
+func TestTrickleOfReadsIsServedBesideWritesThatFillASmallGrant(t *testing.T) {
+	m := newQueueModel(1)
+	m.runWrites(5*time.Second, 3000, 2000)
+	m.clients[0].rates[classRead] = 30
+	m.runLoad(20*time.Second, 2000)
+	if reads := m.getResults(classRead); reads.refusalCount != 0 || reads.totalAnswerCount < 500 || reads.longestLatency >= 2*time.Second {
+		t.Errorf("got %d reads, %d refusals and a latency of %v, expected 500, none and under 2s", reads.totalAnswerCount, reads.refusalCount, reads.longestLatency)
+	}
+}

@@ -25,8 +25,9 @@ const (
 // the signers. Admission charges only their expected size, because the real one is unknown until they are read.
 type messageBudget struct {
 	reading, signing byteBudget
-	// expectedSize is the mean size of the messages that were read last.
-	expectedSize atomic.Int64
+	// meanSize is that of the messages that were read last. expectedSize is the same, but starts
+	// at the largest size. Lookups of unused IDs read nothing, and must not be charged for that.
+	meanSize, expectedSize atomic.Int64
 	// resultSize is the mean size for one request of the signing results that were received last. It is
 	// small for a new payout, and includes an entry and a longer proof for a retry.
 	resultSize atomic.Int64
@@ -50,7 +51,9 @@ func (b *messageBudget) recordMessages(messages [][]byte) {
 	for _, message := range messages {
 		byteCount += len(message)
 	}
-	b.expectedSize.Store(int64(byteCount / max(len(messages), 1)))
+	size := int64(byteCount / max(len(messages), 1))
+	b.meanSize.Store(size)
+	b.expectedSize.Store(size)
 }
 
 // recordResults takes the smallest of a session's results, so that a faulty party cannot raise the cost.
@@ -71,7 +74,7 @@ func (b *messageBudget) estimateResponseSize(kind protocol.EnvelopeKind) int {
 	case protocol.KindAllowances:
 		return 0
 	default:
-		return minReadSize + 2*int(b.expectedSize.Load())
+		return minReadSize + 2*int(b.meanSize.Load())
 	}
 }
 

@@ -43,7 +43,7 @@ const (
 	byteCost    = requestCost / 1024
 
 	// maxEnvelopeGap keeps the latency under a second with any number of clients.
-	maxEnvelopeGap = 500 * time.Millisecond
+	maxEnvelopeGap = 550 * time.Millisecond
 	// maxRoundTrip bounds the times that a client can state.
 	maxRoundTrip = time.Second
 )
