@@ -18,8 +18,11 @@ const (
 	// A commit counts as stalled once it has taken minStallTime, commitRoundTripCount round trips, and 1.5 times the latest one.
 	minStallTime         = 600 * time.Millisecond
 	commitRoundTripCount = 4
-	maxOverloadFactor    = 4
-	linkDecayTime        = 2 * time.Second
+	// A commit time of up to toleratedCommitTime never counts as queueing. The estimate of that wait
+	// is rough, and refusing calls to avoid it would be worse than the latency.
+	toleratedCommitTime = 600 * time.Millisecond
+	maxOverloadFactor   = 4
+	linkDecayTime       = 2 * time.Second
 )
 
 // Client is the account of one connection of a submitter.
@@ -66,9 +69,9 @@ func (c *Client) ComputeGrant(now time.Time, demand Demand) Grant {
 
 // computeLimit adds one envelope, which could otherwise take all of a small share.
 func (c *Client) computeLimit(now time.Time) float64 {
-	// The share shrinks with a long queue, because initialCost can be far too much for a small party.
+	// initialCost can be far too much for a small party, so a long queue lowers it. The measured part remains.
 	overloadFactor := min(max(float64(c.getCommitDelay(now))/float64(saturationDelay), 1), maxOverloadFactor)
-	limit := c.computeOwnLimit(now) + c.share/overloadFactor
+	limit := c.computeOwnLimit(now) + c.share*max(1/overloadFactor, c.window.getMeasuredFraction(now))
 	if !c.isSaturated(now) && !c.throughput.hasMetQueue(now) {
 		// This is slow start. The rate starts at the same value and can double in each round, however slow the
 		// disks and the network are. The grant must last until the next pong, which is a round trip later.
@@ -95,7 +98,9 @@ func (c *Client) getCommitDelay(now time.Time) time.Duration {
 
 // computeCommitTime returns the part of a wait for a commit that is no queueing delay.
 func (c *Client) computeCommitTime(now time.Time, wait time.Duration) time.Duration {
-	return min(max(wait-c.getCommitDelay(now), 0), maxCommitTime)
+	// At a small party, initialCost takes up that part of the latency.
+	tolerated := time.Duration(c.window.getMeasuredFraction(now) * float64(toleratedCommitTime))
+	return min(max(wait-c.getCommitDelay(now), min(wait, tolerated)), maxCommitTime)
 }
 
 // getCommitTime returns the least one of the latest round. While there is spare capacity it also follows the oldest uncommitted

@@ -83,6 +83,11 @@ func (w *Window) computeEnvelopeGap(now time.Time) time.Duration {
 	return min(clientGap+processorGap, maxEnvelopeGap)
 }
 
+// getMeasuredFraction returns the fraction of the shared credits that the throughput accounts for. The rest is due to initialCost.
+func (w *Window) getMeasuredFraction(now time.Time) float64 {
+	return min(w.throughput.getRate(now)*sharedDelay.Seconds()/initialCost, 1)
+}
+
 // divideCredits sets the share of each client, unless that was done within divisionInterval.
 func (w *Window) divideCredits(now time.Time) {
 	if now.Sub(w.dividedAt) < divisionInterval {

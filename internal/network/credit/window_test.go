@@ -55,17 +55,25 @@ func TestWindowFollowsQueueingDelayAndNotCommitTime(t *testing.T) {
 		times       stageTimes
 		isSaturated bool
 	}{
-		"slow disks":           {stageTimes{commit: 1000 * ms}, false},
+		"slow disks":           {stageTimes{commit: 1200 * ms}, false},
 		"queue at the signers": {stageTimes{commit: 100 * ms, signing: 900 * ms}, true},
-		"queue at the chain":   {stageTimes{commit: 1000 * ms, apply: 900 * ms}, true},
-		"full link":            {stageTimes{link: 220 * ms, commit: 1000 * ms}, true},
-		"starved replica":      {stageTimes{intake: 50 * ms, commit: 1000 * ms}, true},
+		"queue at the chain":   {stageTimes{commit: 1200 * ms, apply: 1100 * ms}, true},
+		"full link":            {stageTimes{link: 270 * ms, commit: 1200 * ms}, true},
+		"starved replica":      {stageTimes{intake: 55 * ms, commit: 1200 * ms}, true},
 	} {
 		client := new(Window).AddClient("backend")
 		grant := client.ComputeGrant(runSubmissions(client, test.times), Demand{Cost: highDemand.Cost, LinkDelay: test.times.link})
 		if openCost := client.openedCost - client.closedCost; grant.IsSaturated != test.isSaturated || grant.Limit < openCost != test.isSaturated {
 			t.Errorf("%s: got %+v for %.0f open credits, expected fewer credits only if saturated is %t", name, grant, openCost, test.isSaturated)
 		}
+	}
+}
+
+func TestModerateWaitForProcessorsDoesNotShrinkTheGrant(t *testing.T) {
+	client := new(Window).AddClient("backend")
+	now := runSubmissions(client, stageTimes{intake: 30 * time.Millisecond, commit: 700 * time.Millisecond, signing: 100 * time.Millisecond})
+	if grant, openCost := client.ComputeGrant(now, highDemand), client.openedCost-client.closedCost; grant.Limit < openCost {
+		t.Errorf("got %+v, expected at least the %.0f open credits", grant, openCost)
 	}
 }
 
