@@ -74,17 +74,54 @@ A connection's own pings are late only now and then, so the party keeps a decayi
 | 30 ms × (√N − 1), so 300 and 550 ms | 448; 798 | 847; 1,114 |
 | 40 ms × (√N − 1), so 400 and 650 ms | 552; 675 | 873; 1,091 |
 
-The second rule with the square root made 30 overloading clients too slow in the model. The gap is therefore linear, 2.5 ms for each other client up to 500 ms, which is a budget of 400 envelopes a second.
+The second rule with the square root made 30 overloading clients too slow in the model. The gap is therefore linear, 2.5 ms for each other client, which is a budget of 400 envelopes a second.
+With a maximum of 500 ms, three runs of 12 s alternated with `9c60989`:
+
+| Build | 1 client: worst window, ms; servers' µs | 120 clients | 400 clients |
+|---|---|---|---|
+| `9c60989` | 143, 141, 141; 498–524 | 1,436, 558, 661; 1,234–1,546 | 102,934 to 140,928 misses of 144,000 |
+| `8c42fa9` | 143, 144, 141; 497–513 | 457, 453, 453; 845–927 | 2,014, 936, 1,131; 1,227–1,285 |
+
+So 500 ms was too little for 400 clients on that machine, and the maximum is now the 550 ms of the earlier run. That was not measured again.
+A file of 15,000 payouts took 0.63 to 0.65 s, and 0.57 to 1.02 s before.
 The nonce pools needed no change. Each of 400 clients gets 128 nonces of a signer's budget, and its jobs have about 15.
+
+**Slow disks.** These are single runs of `8c42fa9` at 12,000/s on eight cores. None had a miss.
+
+| Fault | Worst window if it begins under load, ms | If the load starts on it, ms |
+|---|--:|--:|
+| every fsync takes 100 ms | 790 | 806 |
+| two parties are down, and one fsync takes 150 ms | 900 | 865 |
+
+## How much queueing to tolerate
+
+A wait for processors need not come from the clients. With two flooding parties on four cores, at 3,000/s, the window refused 14,688 calls at a latency of 0.75 s. `9c60989` had no miss in one run, and 8,249 in another.
+On 8 cores at 8,000/s, and on 32 at 12,000/s, neither had a miss. With a 100 ms fsync at 12,000/s on four contended cores, the window refused calls at a latency of 0.85 s. The factor of 20 overestimates there, because the disk hides the other waits.
+
+| Variant | Flood on four cores: refusals | Slow disks on four cores: refusals | Overload of one core: p99, ms | Overload of 10 Mbit/s: p99, ms |
+|---|--:|--:|--:|--:|
+| all of the estimate counts, and lowers the whole share | 14,688 | 8,050 | 1,131 | 856 and 955 |
+| it lowers only the initial credits | | 7,880 to 28,090 | 1,225 | 1,524 |
+| a commit of 0.5 s is tolerated | 4,920 and 10,750 | | 1,408 and 1,634 | 1,718 |
+| that, and the shared credits may last for 0.6 s (`490caa1`) | 0 and 2,205 | | 1,651 and 2,270 | 1,480 and 2,014 |
+| it lowers only the initial credits, and 0.6 s is tolerated | | 0 and 0 | 1,897 | |
+
+The tolerance prevents refusals at a normal party, and brings a very small one near 2 s. So it now grows with the throughput, and is complete at about 10,000 credits a second.
+
+Lookups had only 1/128 of a grant that writes filled. On a saturated cluster that was one or two in flight, and 30 a second waited for up to 6.8 s. They now have at least 80 credits.
+Beside 1,500 lookups a second of 2 kB on links of 10 Mbit/s, 3,500 payouts/s had no refusal and a worst window of 936 ms, in one run. About 80 lookups a second were answered.
 
 ## Older programs
 
 An SDK of `9c60989` still gets `other_load` in each pong, from which it takes its share as before. The new SDK needs that field too, to share the rate of hedges, so nothing was added for the old one.
+It keeps a longer queue than a grant allows, so it takes more than its share. When two of each overloaded links of 20 Mbit/s, the old ones got 33,400 and 51,700 receipts, and the new ones 17,300 each.
 Against a party that grants nothing, the new SDK assumes 8,192 credits and no saturation. Assuming saturation would turn each stall of a rolling upgrade into refusals.
 
 ## Limits
 
 - A client that has met a standing queue within 2 s follows a slower disk only after a round of answers.
 - A commit that suddenly takes over about 1 s is first treated as a stall, which delays the calls of that one round.
+- In the model, 30 clients that start together at a base latency of 1.6 s have a p99 of 2.6 s while their grants grow, without a refusal.
+- A call that newer ones overtake at the onset of a mild overload can still be admitted 1.2 s late. At 70,000/s on 32 cores that carry 60,000, the accepted calls of one 6 s run had a p99 of 1,974 ms, against 1,225 ms with `9c60989`.
 - One client's report of its round trip and link delay affects only its own grant. Its claim of response bytes also raises the party's measured throughput, and so the others' latency under overload.
 - Deferring the envelopes of a client that exceeds its grant has only unit tests. Each party defers on its own, and fetches what its peers acknowledge.

@@ -13,6 +13,7 @@
 // window that its own throughput needs, with about half of that delay. The rest is divided
 // max-min fairly among the submitters, and then among their clients. As in FAST TCP, the
 // rates of the clients that exhaust their grants converge to the proportions of that division.
+// A commit that waits for processors or links counts as queueing only beyond 0.6 s, or less at a small party.
 // A client that is slow, or that never releases a submission, lowers only its own throughput.
 //
 // Each pong carries a Grant, and a client follows the third-lowest (see MergeGrants). The cost of
