@@ -75,6 +75,9 @@ release's gateway, and half through the new SDK. The goal is no miss and a worst
 | 5e4e4aa | 32 | 1 | 1,059,725 | 137 | **1,274, 1,380** | 821 | the first second |
 | 5e4e4aa | 32 | 2 | 979,952 | 133 | 249, 233 | 134 | |
 | 5e4e4aa | 32 | 3 | 1,044,869 | 134 | 226, 230 | 256 | |
+| 51262f7 | 32 | 1 | 1,053,238 | 136 | 702, 775 | 381 | the start of the load |
+| 51262f7 | 32 | 2 | 1,022,765 | 133 | 244, 233 | 121 | |
+| 51262f7 | 32 | 3 | 1,014,044 | 134 | 278, 307 | 192 | the start of the load |
 
 Eight cores do not carry this load. With 32 the processes used about 12 on average, and with 8 the median latency was more than twice as high. Those 8 were also part of a host
 whose other cores were overloaded.
@@ -82,3 +85,6 @@ whose other cores were overloaded.
 The slow run on 32 cores had one second with a p99 above 1 s: the first, in which the load goes from nothing to 12,000/s. All servers still had the release, and the first step came 2 s later.
 That was the first run on a new virtual machine, whose cores waited 19 s for their host, against 2 and 7 s in the other runs. We suspect the first use of its memory, but have not shown it.
 We did not add a warm-up, which would have made the benchmark easier after it had failed. It now also prints the worst second from the first step on, and lists the slow seconds.
+
+The last three runs repeated the seeds on a later commit and on another new machine. No change in between was aimed at that first second, so they do not show that it is fixed: their first run
+again had the slowest start and the longest wait for the host, 15 s. From the first step on, the worst single second had a p99 of 471, 275 and 286 ms.
