@@ -58,5 +58,9 @@ func (r *Request) validateFields() *Error {
 	if len(r.Message) > MaxMessageSize {
 		return Errorf(CodeTooLarge, "message has %d bytes, expected 1 to %d", len(r.Message), MaxMessageSize)
 	}
+	// The parties would refuse it too, but only after storing it.
+	if receipt.HasInstruction(r.Message) {
+		return Errorf(CodeInvalidRequest, "message is a payout record with its instruction, which no party may see; send it to a gateway's /v1/payouts")
+	}
 	return nil
 }

@@ -51,7 +51,7 @@ a withdrawn currency code would break by itself. Instead the gateway looks up th
 Before the activation, the previous release and this one both refuse version 4 with `invalid_request` and no entry, but with different texts. The SDK needs three equal answers, and
 five honest parties of two versions always have three of one. The previous release's gateway passes a version 4 message through after the activation, and its verifier and ledger reject the receipt.
 
-Two ways to leak a payee were closed while writing the tests. A record that is sent to `/v1/sign` would be refused by the parties, but only after they had stored its envelope, so the gateway refuses it first.
+Two ways to leak a payee were closed while writing the tests. A record that is sent to `/v1/sign` would be refused by the parties, but only after they had stored its envelope, so the SDK refuses it first.
 And a file whose first row lacks its scheme was at first only *objected to*, which still sends its logged rows to fetch their receipts, here as clear messages. It now has no reading at all.
 
 The guidelines for SEPA were applied from knowledge of them, without their text at hand. Their basic Latin set would refuse `Müller`, and both public SEPA samples too, so

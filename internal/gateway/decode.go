@@ -10,7 +10,6 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/purlane/custody/client"
-	"github.com/purlane/custody/receipt"
 )
 
 // The fields of a request, in the order in which a missing one is reported.
@@ -199,10 +198,6 @@ func readRequest(decoder *jsontext.Decoder, requiredCount int) (request client.R
 		if !isPresent[field] {
 			reject("%s is missing", name)
 		}
-	}
-	// The parties would refuse it too, but only after storing it.
-	if receipt.HasInstruction(request.Message) {
-		reject("message is a payout record with its instruction, which no party may see; send it to /v1/payouts")
 	}
 	// The SDK would take an empty message for an absent one, and compare nothing.
 	if requiredCount <= fieldMessage && isPresent[fieldMessage] && len(request.Message) == 0 {

@@ -141,8 +141,6 @@ func TestPayoutReachesTheSignerWithoutItsInstruction(t *testing.T) {
 	if again := s.requireReceipt(payoutcases.Record); !bytes.Equal(again.Message, signed.Message) {
 		t.Errorf("the record has the message %s, expected %s", again.Message, signed.Message)
 	}
-	body := assert.RequireValue(json.Marshal(client.Request{RequestID: "a", KeyID: "key-0", Message: []byte(payoutcases.Record)}))
-	s.postBody("/v1/sign", string(body)).requireProblem(t, 400, client.CodeInvalidRequest, "no party may see")
 }
 
 func TestInvalidPayoutConsumesNoID(t *testing.T) {

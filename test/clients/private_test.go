@@ -112,6 +112,8 @@ func TestPrivatePayoutsArePaidOnceAndReachNoParty(t *testing.T) {
 	p.runCommand(0, "", "bank return --state ledger c")
 	p.writeFile("backend.csv", privateHeader+formatPrivateRow("c2", "c"))
 	record := []byte(p.runCommand(0, "", "sign --dry-run backend.csv"))
+	_, err := gateway.Sign(t.Context(), client.Request{RequestID: "c2", KeyID: "key-1", Message: bytes.TrimSpace(record)})
+	assert.CheckErrorText(t, err, "no party may see")
 	results := assert.RequireValue(gateway.SignPayouts(t.Context(), []client.Request{{Message: bytes.Replace(record, []byte("DE89"), []byte("DE88"), 1)}, {Message: record}}))
 	assert.CheckErrorText(t, results[0].Err, "account: ")
 	signed := assert.RequireValue(results[1].Unpack())
