@@ -12,11 +12,14 @@ import (
 // recognize to Check. A retry must have the bytes of its first attempt, so the result for a given
 // input must never change, and depends on no table of countries.
 func Normalize(payout *receipt.Payout) {
-	details := payout.ListDetails()
+	details, isSEPA := payout.ListDetails(), strings.EqualFold(strings.TrimSpace(payout.Scheme), SEPA)
 	for _, texts := range [][]*string{details[:], {&payout.Beneficiary, &payout.Reference, &payout.Account, &payout.ExecutingBank}} {
 		for _, text := range texts {
 			if *text != "" {
 				*text = norm.NFC.String(strings.TrimSpace(*text))
+			}
+			if *text != "" && isSEPA {
+				*text = strings.Map(simplifyPunctuation, *text)
 			}
 		}
 	}
@@ -30,6 +33,20 @@ func Normalize(payout *receipt.Payout) {
 	if reference := strings.ToUpper(strings.ReplaceAll(payout.CreditorReference, " ", "")); reference != "" && isoReferenceSyntax.MatchString(reference) {
 		payout.CreditorReference = reference
 	}
+}
+
+// simplifyPunctuation replaces the typographic forms of a space, an apostrophe and a hyphen, which
+// editors and phones insert and SEPA's character set lacks.
+func simplifyPunctuation(character rune) rune {
+	switch character {
+	case '\u00a0', '\u2009', '\u202f':
+		return ' '
+	case '\u2018', '\u2019':
+		return '\''
+	case '\u2010', '\u2011', '\u2013', '\u2014':
+		return '-'
+	}
+	return character
 }
 
 // NormalizeAccount returns an IBAN with valid check digits in its electronic form, and any other account as it is.

@@ -73,9 +73,9 @@ func TestErrorNamesTheFieldAndTheRule(t *testing.T) {
 
 // Signed payouts depend on these results, so they must not change.
 func TestNormalizeIsFixed(t *testing.T) {
-	actual := buildPayout("scheme=SEPA;beneficiary= Jose\u0301 ;account=de89 3704 0044 0532 0130 00;debtor_account=12-34 5;bank_code=20-04 15;bic=cobadeff;creditor_reference=rf18 5390 0754 7034")
+	actual := buildPayout("scheme=SEPA;reference=l\u2019an\u00a01\u20132;beneficiary= Jose\u0301 ;account=de89 3704 0044 0532 0130 00;debtor_account=12-34 5;bank_code=20-04 15;bic=cobadeff;creditor_reference=rf18 5390 0754 7034")
 	const expected = `{"account":"DE89370400440532013000","bank_code":"200415","beneficiary":"José","bic":"COBADEFF","creditor_reference":"RF18539007547034",` +
-		`"debtor_account":"12-34 5","debtor_name":"Purlane","reference":"","scheme":"sepa"}`
+		`"debtor_account":"12-34 5","debtor_name":"Purlane","reference":"l'an 1-2","scheme":"sepa"}`
 	for range 2 {
 		if instruction := assert.RequireValue(actual.BuildInstruction()); string(instruction) != expected {
 			t.Errorf("instruction is %s, expected %s", instruction, expected)

@@ -37,6 +37,7 @@ func TestBothVerifiersJudgePayoutsAndCancellations(t *testing.T) {
 		message := strings.Replace(payoutcases.Version4, payoutcases.InstructionHash, receipt.HashInstruction(salt, []byte(instruction)), 1)
 		log.AddMessage(payoutcases.KeyID, payoutcases.RequestID, []byte(message))
 	}
+	log.AddMessage(payoutcases.KeyID, payoutcases.RequestID, []byte(strings.Replace(payoutcases.Version4, payoutcases.InstructionHash, receipt.HashInstruction(salt[1:], []byte(valid[0])), 1)))
 	view := log.Publish()
 
 	var content, expectedPayouts strings.Builder
@@ -71,6 +72,7 @@ func TestBothVerifiersJudgePayoutsAndCancellations(t *testing.T) {
 	for _, line := range [][]byte{
 		encodeWithInstruction(len(cases), valid[1], salt), encodeWithInstruction(len(cases), valid[0], []byte("another 16 bytes")), encodeWithInstruction(0, valid[0], salt),
 		encodeWithInstruction(len(cases), valid[0][1:], slices.Concat(salt, []byte("{"))), encodeWithInstruction(len(cases), valid[0], nil),
+		encodeWithInstruction(len(cases)+len(instructions), valid[0], salt[1:]),
 		regexp.MustCompile(`,"instruction_salt":"[^"]*"`).ReplaceAll(whole, nil), regexp.MustCompile(`("instruction\w*":")[^"]*`).ReplaceAll(whole, []byte("$1")),
 	} {
 		addLine(payoutcases.Invalid, "%s", line)
