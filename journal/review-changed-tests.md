@@ -45,7 +45,7 @@ Each of these tests failed when its fix was removed: `TestFaultyRequesterIsLimit
 
 ## The store
 
-**Locks.** Storage, the index, the chain, the transfer and the durable files pass under the race detector. The mutexes for blocks and entries each had one calling goroutine, and the tree keeps its own. I found no further lost lock.
+**Locks.** Storage, the index, the chain, the transfer and the durable files pass under the race detector. The mutexes for blocks and entries each had one calling goroutine, and the tree keeps its own. A comparison of each function before and after the split showed no further lost lock, and no changed order of writes and fsyncs.
 
 **Filters.** The least setting holds 56 million entries, so I scaled the setting down by 1,024, and the index's runs with it. Seven real replicas then had a million entries, 18 times what their filters held, and 16 runs without a filter.
 Beside 800 requests a second, 5,000 retries and conflicts of old IDs were all exact, also while one replica was killed and started with another setting. 9c60989 then opened all seven stores, and answered 2,000 more exactly.
@@ -54,4 +54,12 @@ It refuses a configuration with the setting, which the [upgrade](../docs/upgradi
 **Status.** Above 2,048 files, `complete` can be wrong for 10 s and one pass after a file is lost. Planned work then loses data only if all six other parties have lost the same file in that time. The same can happen between the status and the work.
 `store archive` does not read `complete`; it verifies each segment itself. I suspected that a pass without the list of attachments could miss an old loss. It cannot, because building that list reads each attachment. This part was read, and not run with so many files.
 
-**Catching up.** `obstruct-transfers`, `limited-pause` and `limited-wiped-disk` pass with the measured window.
+**Catching up.** `obstruct-transfers`, `limited-pause` and `limited-wiped-disk` pass with the measured window. `limited-pause` first took 27.6, 12.4, 11.8 and 4.0 s to catch up, against 19.4, 3.0 and 2.5 s with 9c60989, so I suspected the window.
+That was wrong, or at least did not repeat. These are 14 runs of each build, eight at a time on eight busy cores. The slow first runs, which each ran beside a second test, remain unexplained.
+
+| Build | Least, median and longest catch-up, s |
+|---|---|
+| 9c60989 | 3.0, 3.7, 6.3 |
+| the measured window | 2.5, 3.4, 4.9 |
+| a fixed window of 8 | 2.8, 4.1, 5.2 |
+| a silence timeout of 1 s | 2.8, 3.5, 5.0 |
