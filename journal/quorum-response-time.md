@@ -43,17 +43,19 @@ The order of the two selections matters. The quorum is taken first, at each mome
 | The same, with the latest samples of the round trip instead of their median | No better. |
 
 Silence underestimates slow disks that are out of phase, since the first of them completes the quorum. [Overlapping fsyncs](serial-fsyncs.md) then halved it, and a real run at 100 ms had a term change at the onset,
-with a worst window of 1,044 ms. So the response time now includes the rise of the latest round trip above its median. The table has the term changes of ten seeds together, and the worst p99 of 3 s.
+with a worst window of 1,044 ms. So I added the rise of the latest round trip above its median. The table has the term changes of ten seeds together, and the worst p99 of 3 s.
 
-| Disks that become slow | Silence alone | With the whole rise | With at most twice the excess silence |
-|---|---|---|---|
-| seven at 50 ms | 4; 683 ms | 0; 447 ms | 0; 448 ms |
-| seven at 100 ms | 9; 1,229 ms | 0; 858 ms | 0; 856 ms |
-| three at 100 ms | 34; 1,265 ms | 9; 713 ms | 34; 1,258 ms |
+| Disks that become slow | Silence alone | With the whole rise | With at most twice the excess silence | Silence and the own fsync |
+|---|---|---|---|---|
+| seven at 50 ms | 4; 683 ms | 0; 447 ms | 0; 448 ms | 0; 448 ms |
+| seven at 100 ms | 9; 1,229 ms | 0; 858 ms | 0; 856 ms | 0; 856 ms |
+| three at 100 ms | 34; 1,265 ms | 9; 713 ms | 34; 1,258 ms | 0; 615 ms |
 
 The whole rise was a mistake, which I landed. The default tests passed, but 3 of 7,000 liveness schedules (seeds 23125, 25298 and 26878) left an envelope unsigned for over 2 s. Two false echoes and one stale sample of
-an honest peer gave a round trip of 1 s. Every measurement counted that sample again, so the margin doubled every few milliseconds, to 2 to 5 s. The rise now only amplifies a silence that is already too long.
-The same 7,000 schedules pass, with at most 1.46 s. Three slow disks again cost about three term changes at the onset.
+an honest peer gave a round trip of 1 s. Every measurement counted that sample again, so the margin doubled every few milliseconds, to 2 to 5 s. Limited by the silence, it passed those schedules, but three slow disks ended terms again.
+
+A trace showed that I had misread that case all along. The fast parties had a margin of 2.5 s. It was the three slow ones that timed out, because each heard four fast peers at once, and three suspicions are echoed.
+A party's own disk is in no peer's silence. So the host now reports the duration of each fsync of the vote log, which no other party can forge, and the rise is deleted.
 
 ## A hole in the first version
 
@@ -99,7 +101,7 @@ when a hidden delay needs more: 29 to 32 instead of 5 to 6 with one disk at 150 
 ## Real processes
 
 The release `9c60989` and `761c2e4` ran alternately, three times each, on an otherwise idle machine. Each cluster had ten cores and its data in memory, and each fault lasted 25 s. The later commit also has
-[fewer serial fsyncs](serial-fsyncs.md) and the parties' credits, which removed the refusals. It had no miss, and still counted the whole rise.
+[fewer serial fsyncs](serial-fsyncs.md) and the parties' credits, which removed the refusals. It had no miss, and counted the whole rise instead of its own fsyncs.
 
 | Fault | Release: worst window or misses; terms | Now: worst window; terms |
 |---|---|---|

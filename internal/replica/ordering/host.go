@@ -83,6 +83,8 @@ type Host struct {
 	// writeVotes records the Sequence of the last durable output, and then sends sequenceSignal.
 	durableSequence atomic.Uint64
 	sequenceSignal  chan struct{}
+	// syncDuration is that of the last fsync of the vote log, until the loop has taken it.
+	syncDuration atomic.Int64
 
 	// headerRequests and ranges are the inputs of fetchHeaders and fetchRanges. They never block the loop.
 	headerRequests chan uint64

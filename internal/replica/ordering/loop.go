@@ -114,6 +114,9 @@ func (h *Host) takeChainProgress(now time.Time) {
 // dispatchOutputs hands on the work of both cores and returns their earlier deadline.
 func (h *Host) dispatchOutputs(ctx context.Context, now time.Time) time.Time {
 	l := &h.loop
+	if duration := h.syncDuration.Swap(0); duration > 0 {
+		l.core.RecordSyncDuration(time.Duration(duration))
+	}
 	output := l.core.TakeOutput()
 	if len(output.Finalized) > 0 {
 		l.deliveredHeight = output.Finalized[len(output.Finalized)-1].Block.Height

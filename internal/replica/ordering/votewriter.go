@@ -157,6 +157,7 @@ func collectRecords(outputs []consensus.Output) (records [][]byte, isReplacement
 func (w *voteWriter) releaseOutputs(ended *voteSync) {
 	now := time.Now()
 	w.lastDuration = now.Sub(ended.startedAt)
+	w.host.syncDuration.Store(int64(w.lastDuration))
 	for _, output := range ended.outputs {
 		w.sendMessages(output)
 		if len(output.Records) > 0 {

@@ -95,6 +95,9 @@ func (f *writerFixture) startOverlap() (first, second heldSync) {
 	f.queueOutput('a', 1)
 	f.expectState(200*time.Millisecond, 1, "", 0)[0].result <- nil
 	f.expectState(0, 1, "a", 1)
+	if duration := time.Duration(f.host.syncDuration.Load()); duration != 200*time.Millisecond {
+		f.t.Errorf("the writer reports an fsync of %s, expected 200ms", duration)
+	}
 	f.queueOutput('b', 2)
 	f.expectState(0, 2, "a", 1)
 	f.queueOutput('c', 0)

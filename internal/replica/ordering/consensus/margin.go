@@ -14,8 +14,6 @@ const (
 	responseTimeFactor = 5
 	// expectedResponseTime is the highest response time of a quorum that is not slow.
 	expectedResponseTime = keepaliveInterval * 6 / 5
-	// maxRiseFactor bounds the rise of the round trip that counts, in multiples of the excess over that.
-	maxRiseFactor = 2
 	// marginHalfLife is the time in which a raised margin decays by half. A shorter one replaces
 	// more leaders on starved hosts, and a longer one gives faulty leaders more time afterwards.
 	marginHalfLife = 4 * time.Second
@@ -68,14 +66,11 @@ func (c *Core) updateMargin() {
 
 // getMeasuredMargin returns the margin that the current measurement would ask for if it ended now.
 func (c *Core) getMeasuredMargin() time.Duration {
-	t := &c.timing
-	excess := max(c.now-c.estimator.measuringSince, 0) - expectedResponseTime
-	if excess > 0 {
-		// Slow disks that are out of phase show more in the round trip, whose median needs three
-		// samples to follow. One sample is easily wrong, so it can only amplify a late response.
-		excess += min(max(t.lastRoundTrip-t.roundTrip, 0), maxRiseFactor*excess)
-	}
-	return min(t.roundTrip+responseTimeFactor*excess, maxMargin)
+	return c.computeMargin(max(c.now-c.estimator.measuringSince, 0))
+}
+
+func (c *Core) computeMargin(responseTime time.Duration) time.Duration {
+	return min(c.timing.roundTrip+responseTimeFactor*(responseTime-expectedResponseTime), maxMargin)
 }
 
 // recordResponse is called for each message from a peer.
@@ -95,6 +90,10 @@ func (c *Core) recordResponse(from protocol.PartyID) {
 	}
 	e.measuringSince, e.responders = c.now, 0
 }
+
+// RecordSyncDuration reports how long an fsync of the vote log took, which counts as a response
+// time. Three parties with slow disks would otherwise hear four fast peers, and replace every leader.
+func (c *Core) RecordSyncDuration(duration time.Duration) { c.raiseMargin(c.computeMargin(duration)) }
 
 // raiseMargin at most doubles the margin, so that a single outage gives a faulty leader little time.
 func (c *Core) raiseMargin(margin time.Duration) {

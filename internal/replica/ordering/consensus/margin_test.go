@@ -175,16 +175,6 @@ func TestEarlyFinalizationDoesNotRaiseMarginInIdleCluster(t *testing.T) {
 	}
 }
 
-// Two false echoes and one late probe of an honest peer give that round trip.
-func TestOneHighRoundTripRaisesNoMarginWhilePeersRespond(t *testing.T) {
-	f := newFixture(t)
-	f.core.timing.lastRoundTrip, f.waitingSince = time.Second, f.now
-	f.advanceClock(200 * time.Millisecond)
-	if margin := f.core.getMargin(); margin != timeoutMargin {
-		t.Errorf("the margin is %s, expected %s", margin, timeoutMargin)
-	}
-}
-
 func TestOneOutageAtMostDoublesMargin(t *testing.T) {
 	t.Parallel()
 	s := startCluster(t, 30*time.Millisecond)

@@ -36,8 +36,6 @@ type peer struct {
 	// one, newest first, so that a burst of delayed probes replaces only one.
 	roundTrips [5]time.Duration
 	sampledAt  instant
-	// lastRoundTrip is the latest sample.
-	lastRoundTrip time.Duration
 
 	// latestVotes are kept for the peer's recovery. They may be unverified: only
 	// the peer itself can have sent an invalid one.
@@ -163,7 +161,7 @@ func (c *Core) addRoundTrip(p *peer, sample time.Duration) {
 		copy(p.roundTrips[1:], p.roundTrips[:])
 		p.roundTrips[0], p.sampledAt = sample, c.now
 	}
-	p.roundTrips[0], p.lastRoundTrip = min(p.roundTrips[0], sample), sample
+	p.roundTrips[0] = min(p.roundTrips[0], sample)
 	c.updateRoundTrip()
 }
 
@@ -193,18 +191,16 @@ func (p *peer) getRoundTrip() time.Duration {
 // Unreachable and silent peers count as the slowest, and two Byzantine parties
 // cannot move the result outside the range of the honest peers.
 func (c *Core) updateRoundTrip() {
-	var medians, samples [protocol.PartyCount]time.Duration
-	for index := range medians {
-		id := protocol.PartyID(index + 1)
+	roundTrips := make([]time.Duration, 0, protocol.PartyCount)
+	for id := protocol.PartyID(1); id <= protocol.PartyCount; id++ {
 		p := &c.peers[id]
-		if p.lastRoundTrip != 0 && c.now < max(c.timing.dueAt, p.heardAt)+minAbsence && c.isReachable(id) {
-			medians[index], samples[index] = p.getRoundTrip(), p.lastRoundTrip
-		} else if id != c.self {
-			medians[index], samples[index] = health.InfiniteLatency, health.InfiniteLatency
+		if roundTrip := p.getRoundTrip(); roundTrip != 0 && c.now < max(c.timing.dueAt, p.heardAt)+minAbsence && c.isReachable(id) {
+			roundTrips = append(roundTrips, roundTrip)
 		}
 	}
-	if median := health.SelectQuorumLatency(medians); median != health.InfiniteLatency {
-		c.timing.roundTrip, c.timing.lastRoundTrip = median, health.SelectQuorumLatency(samples)
+	if len(roundTrips) >= protocol.Quorum-1 {
+		slices.Sort(roundTrips)
+		c.timing.roundTrip = roundTrips[protocol.Quorum-2]
 	}
 }
 

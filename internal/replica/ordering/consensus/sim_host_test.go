@@ -336,7 +336,10 @@ func (h *simHost) startWriting() {
 	if overlapDelay := h.lastSyncDuration/2 + 5*time.Millisecond; overlapDelay < duration {
 		h.scheduleAction(overlapDelay, func() { started.canOverlap = true })
 	}
-	h.scheduleAction(duration, func() { started.hasEnded, h.lastSyncDuration = true, duration })
+	h.scheduleAction(duration, func() {
+		started.hasEnded, h.lastSyncDuration = true, duration
+		h.core.RecordSyncDuration(duration)
+	})
 }
 
 func (h *simHost) releaseOutput(output simOutput) {

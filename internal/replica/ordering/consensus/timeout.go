@@ -28,8 +28,7 @@ const (
 
 // timing is the state behind the leader timeout. It affects latency, never safety.
 type timing struct {
-	// roundTrip is from each peer's median sample, and lastRoundTrip from its latest.
-	roundTrip, lastRoundTrip time.Duration
+	roundTrip time.Duration
 	// dueAt is the time since which this party expects a finalization. It may be
 	// in the future.
 	dueAt instant
