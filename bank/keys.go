@@ -122,7 +122,7 @@ func cutDebitedAccount(words []string) (keyWords []string, debitedAccount string
 	debitedAccount = scheme.NormalizeAccount(strings.Join(words[index+1:], " "))
 	if err = account.Check(debitedAccount, receipt.Currency{}); err != nil {
 		err = fmt.Errorf("the account after debits: %w", err)
-	} else if strings.ContainsAny(debitedAccount, " ,;") {
+	} else if scheme.CheckDebtorAccount(debitedAccount) != nil {
 		err = fmt.Errorf("debits is followed by %.80q, expected one account at the end of the line; give each account its own line", debitedAccount)
 	}
 	return words[:index], debitedAccount, err

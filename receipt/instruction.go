@@ -100,6 +100,9 @@ func HashInstruction(salt, instruction []byte) string {
 
 func (r *Receipt) hasInstruction() bool { return len(r.Instruction)+len(r.InstructionSalt) > 0 }
 
+// LacksInstruction is true for a receipt of a version 4 payout without its instruction, such as that of a lookup.
+func (r *Receipt) LacksInstruction() bool { return !r.hasInstruction() && IsPrivate(r.Message) }
+
 // checkInstruction returns nil if r has no instruction, or has that of its message.
 func (r *Receipt) checkInstruction() error {
 	if !r.hasInstruction() {

@@ -90,8 +90,9 @@ func (h *Handler) servePayouts(c *call) error {
 	}
 	ctx, cancel := context.WithTimeout(c.request.Context(), client.CallTimeout)
 	defer cancel()
+	firstMessages := findFirstMessages(payouts)
 	visitConcurrently(payouts, func(p *privatePayout) bool { return p.isUnanswered() && (p.objection != nil || p.replacesID != "") },
-		func(p *privatePayout) { h.checkPayout(ctx, p) })
+		func(p *privatePayout) { h.checkPayout(ctx, p, firstMessages[p.replacesID]) })
 	if unanswered := selectPayouts(payouts, (*privatePayout).isUnanswered); len(unanswered) > 0 {
 		if err := h.signPayouts(ctx, unanswered); err != nil {
 			return err
@@ -131,14 +132,34 @@ func (h *Handler) findReplaced(ctx context.Context, p *privatePayout) {
 	}
 }
 
+// findFirstMessages maps each ID in a replaces to the first message of payouts with that ID, or to nil.
+func findFirstMessages(payouts []*privatePayout) map[string][]byte {
+	messages := map[string][]byte{}
+	for _, p := range payouts {
+		if p.replacesID != "" {
+			messages[p.replacesID] = nil
+		}
+	}
+	for _, p := range payouts {
+		if message, isReplaced := messages[p.RequestID]; isReplaced && message == nil {
+			messages[p.RequestID] = p.Message
+		}
+	}
+	return messages
+}
+
 // checkPayout refuses a payout that no bank could pay, before it uses up its request ID. A logged
-// one is sent as any other, since a backend may reissue a refused payout.
-func (h *Handler) checkPayout(ctx context.Context, p *privatePayout) {
+// one is sent as any other, since a backend may reissue a refused payout. firstMessage is that of
+// the payout in replaces if the same call has it. A logged message takes precedence.
+func (h *Handler) checkPayout(ctx context.Context, p *privatePayout, firstMessage []byte) {
 	if p.replacesID != "" {
 		h.findReplaced(ctx, p)
 	}
-	if p.replaced != nil && p.objection == nil {
-		if err := p.parseMessage().CheckReplacesMessage(p.replaced.Message); err != nil {
+	if p.replaced != nil {
+		firstMessage = p.replaced.Message
+	}
+	if firstMessage != nil && p.objection == nil {
+		if err := p.parseMessage().CheckReplacesMessage(firstMessage); err != nil {
 			p.objection = fmt.Errorf("replaces: %w", err)
 		}
 	}

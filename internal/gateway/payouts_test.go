@@ -198,6 +198,9 @@ func TestReplacementGetsTheReceiptOfItsFirstPayout(t *testing.T) {
 	}
 	s.checkRefusal(formatReplacement("d", "b", "BANKDEFF"), client.CodeInvalidRequest, "itself a replacement")
 	s.checkRefusal(formatReplacement("d", "a", "BANKGB2L"), client.CodeInvalidRequest, "only that bank")
+	results := s.signPayouts(formatPayout("e"), formatReplacement("f", "e", "BANKDEFF"), formatReplacement("d", "e", "BANKGB2L"), formatReplacement("d", "f", "BANKDEFF"))
+	assert.CheckErrorText(t, results[2].Err, "only that bank")
+	assert.CheckErrorText(t, results[3].Err, "itself a replacement")
 	signer.lookupCode = client.CodeUnavailable
 	s.checkRefusal(formatReplacement("d", "a", "BANKDEFF"), client.CodeUnavailable, "replaces")
 	if signer.messages["d"] != nil {

@@ -7,6 +7,8 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
+
+	"github.com/purlane/custody/internal/scheme"
 )
 
 // rightToLeftOverride displays digits in reverse, so neither keeping nor removing
@@ -29,39 +31,17 @@ func normalizeText(text string) (string, error) {
 			return "", fmt.Errorf("%.80q contains the control character %U", text, r)
 		}
 	}
-	return norm.NFC.String(strings.TrimSpace(removeInvisible(text))), nil
+	return norm.NFC.String(strings.TrimSpace(scheme.RemoveInvisible(text))), nil
 }
 
 // isPadding reports whether r is white space, or a character that normalizeText removes from
 // the start of a value.
 func isPadding(r rune) bool {
-	return unicode.IsSpace(r) || r >= utf8.RuneSelf && r != rightToLeftOverride && removeInvisible(string(r)) == ""
-}
-
-// removeInvisible keeps a joiner or a variation selector only where it shapes
-// the preceding character, as in Persian, Indic scripts and emoji.
-func removeInvisible(text string) string {
-	var previous rune
-	return strings.Map(func(r rune) rune {
-		switch {
-		case r < utf8.RuneSelf, unicode.Is(unicode.Prepended_Concatenation_Mark, r):
-		case r == '\u180e' || unicode.In(r, unicode.Join_Control, unicode.Variation_Selector):
-			if unicode.In(previous, unicode.L, unicode.M, unicode.So) && !unicode.In(previous, unicode.Latin, unicode.Greek, unicode.Cyrillic) {
-				return r
-			}
-			return -1
-		case r == '\u2800' || unicode.In(r, unicode.Cf, unicode.Other_Default_Ignorable_Code_Point):
-			return -1
-		case unicode.Is(unicode.Inherited, r):
-			return r
-		}
-		previous = r
-		return r
-	}, text)
+	return unicode.IsSpace(r) || r >= utf8.RuneSelf && r != rightToLeftOverride && scheme.RemoveInvisible(string(r)) == ""
 }
 
 // cleanText returns a name or a title as one line of printable text, which a message can quote and a user can type.
 func cleanText(text string) string {
-	words := strings.FieldsFunc(norm.NFC.String(removeInvisible(text)), func(r rune) bool { return unicode.IsSpace(r) || !unicode.IsGraphic(r) })
+	words := strings.FieldsFunc(norm.NFC.String(scheme.RemoveInvisible(text)), func(r rune) bool { return unicode.IsSpace(r) || !unicode.IsGraphic(r) })
 	return strings.Join(words, " ")
 }

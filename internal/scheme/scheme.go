@@ -98,6 +98,7 @@ func (c *checker) checkCode(field, value string, syntax *regexp.Regexp, expected
 
 func (c *checker) checkCommonFields() {
 	c.addError("executing_bank", account.CheckBankName(c.ExecutingBank))
+	c.checkVisible("executing_bank", c.ExecutingBank)
 	for _, name := range [...][2]string{{"debtor_name", c.DebtorName}, {"beneficiary", c.Beneficiary}, {"debtor_ultimate_name", c.UltimateDebtor}, {"beneficiary_ultimate_name", c.UltimateBeneficiary}} {
 		c.checkName(name[0], name[1])
 	}
@@ -138,6 +139,14 @@ func (c *checker) checkText(field, value string, maxLength int) {
 			c.addErrorf(field, "value has the line break or control character %U", character)
 			return
 		}
+	}
+	c.checkVisible(field, value)
+}
+
+// checkVisible refuses what the reader of payout files removes, so that a row and a call with the same fields are one payout.
+func (c *checker) checkVisible(field, value string) {
+	if RemoveInvisible(value) != value {
+		c.addErrorf(field, "%+.200q has an invisible character", value)
 	}
 }
 
@@ -209,6 +218,14 @@ func (c *checker) checkCreditorReference() {
 	}
 }
 
+// CheckDebtorAccount returns an error unless a line of a bank's key list can name debtorAccount.
+func CheckDebtorAccount(debtorAccount string) error {
+	if strings.ContainsAny(debtorAccount, ",;#") || strings.ContainsFunc(debtorAccount, unicode.IsSpace) {
+		return fmt.Errorf("%.80q has a space, a comma, a semicolon or #, which an account in a bank's key list cannot have", debtorAccount)
+	}
+	return nil
+}
+
 func (c *checker) checkGeneral() {
 	if code := c.Amount.Currency.String(); !currency.IsValid(code) {
 		c.addErrorf("currency", "%q is not a current ISO 4217 code", code)
@@ -216,7 +233,11 @@ func (c *checker) checkGeneral() {
 	for _, field := range [...][2]string{{"debtor_account", c.DebtorAccount}, {"account", c.Account}} {
 		c.addError(field[0], account.Check(field[1], c.Amount.Currency))
 		c.checkText(field[0], field[1], maxAccountLength)
+		if normalized, err := account.Normalize(field[1]); err == nil && normalized != field[1] {
+			c.addErrorf(field[0], "value is %+.64q, expected the IBAN as %q", field[1], normalized)
+		}
 	}
+	c.addError("debtor_account", CheckDebtorAccount(c.DebtorAccount))
 	c.checkID("bank_code", c.BankCode)
 	c.checkCode("clearing_system", c.ClearingSystem, clearingSystemSyntax, "an ISO 20022 clearing system code of five letters, such as USABA or GBDSC")
 	switch {

@@ -42,6 +42,10 @@ func (p *platform) writeFile(name, content string) {
 	assert.RequireNoError(p.t, os.WriteFile(filepath.Join(p.directory, name), []byte(content), 0o600))
 }
 
+func (p *platform) readFile(name string) string {
+	return string(assert.RequireValue(os.ReadFile(filepath.Join(p.directory, name))))
+}
+
 func (p *platform) runCommand(expectedCode int, expectedText, line string) (stdout string) {
 	p.t.Helper()
 	command := cluster.NewCommand(p.t, strings.Fields(line)...)
@@ -86,15 +90,24 @@ func TestPrivatePayoutsArePaidOnceAndReachNoParty(t *testing.T) {
 	p.runCommand(0, "1 of 1", "verify --policy policy.txt lookup.jsonl")
 	p.runCommand(2, "lacks the instruction", "bank accept --state ledger --last-batch 0 lookup.jsonl")
 	p.runCommand(2, "payee was not compared", "reconcile --policy policy.txt --key key-1 --expected payouts.csv lookup.jsonl")
+	lookup, whole := p.readFile("lookup.jsonl"), p.readFile("receipts.jsonl")
+	p.writeFile("both.jsonl", lookup+whole+lookup)
+	p.runCommand(0, "", "reconcile --policy policy.txt --key key-1 --expected payouts.csv both.jsonl")
+	p.runCommand(0, "", "monitor --policy policy.txt --once --state both-monitor --key key-1 --grace 0s --expected payouts.csv --receipts both.jsonl")
 	p.runCommand(2, `"instruction_salt"`, "cancel --expected payouts.csv a")
 	p.runCommand(0, "3 signed", "sign --out lookup.jsonl payouts.csv")
 	p.runCommand(0, "3 accepted", "bank accept --state ledger --last-batch 0 lookup.jsonl")
 	p.runCommand(0, "3 accepted earlier", "bank accept --state ledger --last-batch 1 receipts.jsonl")
 
+	// A file with an objection sends its logged rows, but not in clear if they are private.
+	p.writeFile("export.csv", "request_id,key_id,amount,currency,beneficiary,reference,Batch Tag\na,key-1,10.50,EUR,Hidden Payee,,7x\n")
+	p.runCommand(1, "logged with a private payout", "sign --out export.jsonl export.csv")
+
 	// Only the amount, never the hash, shows that a logged payout is another one.
 	p.writeFile("other.csv", privateHeader+formatPrivateRow("a", "", payeeAccount, newAccount)+formatPrivateRow("b", "", "10.50", "7")+formatPrivateRow("d", ""))
 	p.runCommand(1, "payee was not compared", "cancel --expected other.csv a")
 	p.runCommand(3, `amount is "10.50"`, "cancel --expected other.csv b")
+	p.runCommand(3, "use no fresh ID before", "cancel --expected other.csv b")
 	p.runCommand(0, "is cancelled", "cancel --expected other.csv d")
 	p.runCommand(1, "0 signed, 0 already signed, 3 refused", "sign --out other.jsonl other.csv")
 	p.runCommand(2, `account is "`+payeeAccount, "reconcile --policy policy.txt --key key-1 --expected other.csv receipts.jsonl")

@@ -139,7 +139,7 @@ func mayBeReceiptOf(row *payoutfile.Row, old *receipt.Receipt) bool {
 }
 
 func isIncomplete(r *receipt.Receipt) bool {
-	return r.Replaced == nil && receipt.IsReplacement(r.Message) || r.Instruction == nil && receipt.IsPrivate(r.Message)
+	return r.Replaced == nil && receipt.IsReplacement(r.Message) || r.LacksInstruction()
 }
 
 func getOrigin(r *receipt.Receipt) string {

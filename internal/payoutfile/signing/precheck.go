@@ -75,8 +75,12 @@ func (r *signingRun) checkRow(ctx context.Context, row *batchRow, payout *receip
 	}
 	if reason != nil || r.isLookupOnly {
 		// A logged row is sent as any other, which compares its message.
-		_, err := r.options.Signer.GetReceipt(ctx, row.RequestID)
+		logged, err := r.options.Signer.GetReceipt(ctx, row.RequestID)
 		switch problem := client.AsError(err); {
+		case err == nil && receipt.IsPrivate(logged.Message) && payout.Scheme == "":
+			row.refusal = client.Errorf(client.CodeRequestIDConflict, "request_id is logged with a private payout, which may be this one; "+
+				"the row has no scheme, so it was not sent, which would have shown its payee to the parties")
+			return nil
 		case err == nil, problem.Code == client.CodeArchived:
 		case problem.Code == client.CodeNotFound && r.isLookupOnly:
 			row.isWithheld = true

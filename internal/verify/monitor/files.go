@@ -226,10 +226,15 @@ func (f *keyFollower) recordOutcome(line *receiptfile.Line, outcomes map[string]
 	if line.Cancellation != nil {
 		outcomes[line.Cancellation.RequestID] = messageHash{}
 	} else if key := f.keysByID[line.Receipt.KeyID]; key != nil {
-		outcomes[line.Receipt.RequestID] = f.config.hashMessage(line.Receipt.BuildRecord())
+		requestID, hash := line.Receipt.RequestID, f.config.hashMessage(line.Receipt.BuildRecord())
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		key.addReceipt(line.Receipt.Proof.Index, line.Receipt.RequestID)
+		if line.Receipt.LacksInstruction() {
+			// An ID has one message, so an earlier receipt of it says at least as much.
+			hash = cmp.Or(outcomes[requestID], f.files.outcomes[requestID], hash)
+		}
+		outcomes[requestID] = hash
+		key.addReceipt(line.Receipt.Proof.Index, requestID)
 	}
 }
 

@@ -83,6 +83,8 @@ type comparison struct {
 	summary          Summary
 	hasReceipt       receiptfile.IndexSet
 	totals           map[totalKey]*runningTotal
+	// withoutInstruction has, by index, the difference of each expected payout whose receipts so far lack the instruction.
+	withoutInstruction map[uint64]*Difference
 	// checksum adds the hashes of the receipts' entries and subtracts those of the
 	// log's entries at the same indexes.
 	checksum uint64
@@ -105,7 +107,7 @@ func Run(ctx context.Context, client *logclient.Client, options Options, report 
 	c := &comparison{
 		log: log, keyIDs: map[string]bool{}, submitterID: options.SubmitterID, findExpected: options.FindExpected, voids: options.Voids, report: report,
 		normalizeMessage: options.NormalizeMessage, summary: Summary{HasExpected: options.FindExpected != nil, Totals: []Total{}},
-		hasReceipt: receiptfile.IndexSet{}, totals: map[totalKey]*runningTotal{}, seed: maphash.MakeSeed(),
+		hasReceipt: receiptfile.IndexSet{}, totals: map[totalKey]*runningTotal{}, withoutInstruction: map[uint64]*Difference{}, seed: maphash.MakeSeed(),
 	}
 	for _, keyID := range options.KeyIDs {
 		c.keyIDs[keyID] = true
@@ -114,6 +116,11 @@ func Run(ctx context.Context, client *logclient.Client, options Options, report 
 	for _, path := range options.ReceiptPaths {
 		if err := c.readReceipts(ctx, verifier, path); err != nil {
 			return nil, fmt.Errorf("read receipts from %s: %w", path, err)
+		}
+	}
+	for _, index := range slices.Sorted(maps.Keys(c.withoutInstruction)) {
+		if err := c.reportDifferentPayout(c.withoutInstruction[index]); err != nil {
+			return nil, err
 		}
 	}
 	c.summary.Range = log.Range
@@ -185,6 +192,10 @@ func (c *comparison) addReceipt(r *receipt.Receipt) error {
 		return c.report.writeDifference(difference)
 	case !c.hasReceipt.AddIndex(index):
 		c.summary.RepeatedCount++
+		if c.withoutInstruction[index] != nil {
+			delete(c.withoutInstruction, index)
+			return c.compareMessage(r, &entry)
+		}
 	default:
 		c.checksum += maphash.Bytes(c.seed, r.Entry)
 		key := totalKey{r.KeyID, amount.Currency}
@@ -217,9 +228,17 @@ func (c *comparison) compareMessage(r *receipt.Receipt, entry *receipt.RequestEn
 	if bytes.Equal(expected, logged) {
 		return nil
 	}
-	c.summary.DifferentCount++
 	difference := describeEntry(kindDifferent, r.Proof.Index, entry)
 	difference.Detail = receipt.DescribeDifference(expected, logged)
+	if r.LacksInstruction() {
+		c.withoutInstruction[r.Proof.Index] = difference // A later line may have the whole receipt.
+		return nil
+	}
+	return c.reportDifferentPayout(difference)
+}
+
+func (c *comparison) reportDifferentPayout(difference *Difference) error {
+	c.summary.DifferentCount++
 	return c.report.writeDifference(difference)
 }
 
