@@ -107,6 +107,12 @@ On 8 cores at 8,000/s, and on 32 at 12,000/s, neither had a miss. With a 100 ms 
 | it lowers only the initial credits, and 0.6 s is tolerated | | 0 and 0 | 1,897 | |
 
 The tolerance prevents refusals at a normal party, and brings a very small one near 2 s. So it now grows with the throughput, and is complete at about 10,000 credits a second.
+With that, the slow disks on four cores had no refusal and a worst window of 823 ms, and the overload of 10 Mbit/s a p99 of 1,249 ms, in one run each. The overload of one core alternated with `9c60989`:
+
+| Build | Highest p99 of accepted calls, ms | Receipts of the four clients, in thousands |
+|---|---|---|
+| `9c60989` | 3,770; 2,940; 2,557 | 8.3–20.3; 5.6–6.2; 6.5–6.8 |
+| `a84677a` | 1,408; 1,237; 1,422 | 8.6–10.0; 12.0–14.6; 8.4–9.7 |
 
 Lookups had only 1/128 of a grant that writes filled. On a saturated cluster that was one or two in flight, and 30 a second waited for up to 6.8 s. They now have at least 80 credits.
 Beside 1,500 lookups a second of 2 kB on links of 10 Mbit/s, 3,500 payouts/s had no refusal and a worst window of 936 ms, in one run. About 80 lookups a second were answered.
@@ -114,7 +120,9 @@ Beside 1,500 lookups a second of 2 kB on links of 10 Mbit/s, 3,500 payouts/s had
 ## Older programs
 
 An SDK of `9c60989` still gets `other_load` in each pong, from which it takes its share as before. The new SDK needs that field too, to share the rate of hedges, so nothing was added for the old one.
-It keeps a longer queue than a grant allows, so it takes more than its share. When two of each overloaded links of 20 Mbit/s, the old ones got 33,400 and 51,700 receipts, and the new ones 17,300 each.
+With `8c42fa9` it took more than its share, because only the new client gave way to a full link. When two of each overloaded links of 20 Mbit/s, the old ones got 33,400 and 51,700 receipts, and the new ones 17,300 each.
+`TestReleaseGatewayKeepsFairShare` failed with a share of 0.32 for the new gateway. Since a queue lowers only the initial credits, those four clients get 26,900 to 28,700 each.
+In four runs of that test the new gateway had 0.39 to 0.41 of the first overload, and 0.47 to 0.50 of the second. I suspect the old SDK's first window of 7,200 requests for that difference.
 Against a party that grants nothing, the new SDK assumes 8,192 credits and no saturation. Assuming saturation would turn each stall of a rolling upgrade into refusals.
 
 ## Limits
