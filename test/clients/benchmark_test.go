@@ -77,7 +77,7 @@ func BenchmarkPrivatePayouts(b *testing.B) {
 	}
 	for iteration := 0; b.Loop(); iteration++ {
 		for _, isPrivate := range []bool{iteration%2 == 1, iteration%2 == 0} {
-			name := fmt.Sprint("run", iteration, isPrivate)
+			name := fmt.Sprintf("run-%d-%t", iteration, isPrivate)
 			p.writeFile("payouts.csv", formatPayoutFile(name, isPrivate))
 			p.runCommand(0, "", "bank init --policy policy.txt --bank BANKDEFF --keys keys.txt --no-earlier-payments --state "+name)
 			fileSeconds := measure(func() { p.runCommand(0, "Wrote", "sign --out receipts.jsonl payouts.csv") })
