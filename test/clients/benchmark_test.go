@@ -40,7 +40,7 @@ func formatPayoutFile(prefix string, isPrivate bool) string {
 	return text.String()
 }
 
-// signRecords keeps as many calls in flight as `custody sign` does, and verifies no receipt.
+// signRecords keeps as many calls in flight as `custody sign` does, repeats an overloaded one, and verifies no receipt.
 func signRecords(b *testing.B, gateway *gatewayclient.Client, requests []client.Request, isPrivate bool) {
 	signBatch := gateway.SignBatch
 	if isPrivate {
@@ -51,6 +51,10 @@ func signRecords(b *testing.B, gateway *gatewayclient.Client, requests []client.
 	for batch := range slices.Chunk(requests, 1000) {
 		calls.Go(func() error {
 			results, err := signBatch(b.Context(), batch)
+			for err != nil && client.AsError(err).Code == client.CodeOverloaded {
+				time.Sleep(gatewayclient.GetRetryAfter(err))
+				results, err = signBatch(b.Context(), batch)
+			}
 			for _, result := range results {
 				if result.Err != nil {
 					return result.Err
