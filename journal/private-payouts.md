@@ -75,3 +75,19 @@ Frame `0x81` is frozen, and stores a version 4 message whole. Envelope version 3
 Referring to the previous request's bank and blinding ID would save about 10 bytes more. It was not built, because a frame promises that only the public IDs refer to another request.
 
 A plain search of a party's files cannot see packed text, so it could pass whatever the parties hold. So the test that looks for payees also unpacks every stored envelope, and requires that it finds a clear payout's payee.
+
+## Time
+
+The goal was at most 1.5 times the time of a CSV file without a scheme. `BenchmarkPrivatePayouts` in `test/clients` ran both forms alternately, with 100,000 new payouts a step and keys of a Zipf distribution.
+The whole cluster and the commands shared three CPUs of a host with a load average of 70 to 100, so the pairs differ widely. The first two pairs are from a run that then failed,
+because the benchmark did not yet repeat an `overloaded` call.
+
+| Seconds, clear and private | Pair 1 | Pair 2 | Pair 3 | Pair 4 | Pair 5 | Median ratio | Worst |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `custody sign` | 9.56, 9.63 | 8.20, 10.49 | 8.75, 7.73 | 9.02, 11.27 | 8.61, 12.18 | 1.25 | 1.41 |
+| `/v1/sign-batch`, `/v1/payouts` | 8.02, 8.67 | 6.77, 8.48 | 6.61, 8.29 | 7.28, 8.86 | 8.36, 8.39 | 1.22 | 1.25 |
+| `custody bank accept` | 1.10, 1.71 | 1.26, 1.61 | 1.21, 1.24 | 1.32, 1.68 | 1.31, 1.82 | 1.28 | 1.55 |
+
+So one pair of the ledger missed the goal. It hashes and parses an instruction three times, to verify it, to check it and to write its record, and could keep the first result.
+
+The shared parser costs the replicas a little for every payout. `BenchmarkCheckMessage/v2` took 433, 421 and 415 ns before, and 464, 445 and 489 ns after, in alternate runs.
