@@ -170,13 +170,18 @@ func ParseRecord(record []byte) (payout Payout, err error) {
 	return payout, err
 }
 
-// HasInstruction reports whether record is a version 4 record with its instruction, which no party may see.
-func HasInstruction(record []byte) bool {
-	return IsPrivate(record) && bytes.HasPrefix(record, []byte(`{"account":`))
+// HasInstruction reports whether message is a version 4 record in any JSON encoding. The parties
+// refuse such a message, and none may see it.
+func HasInstruction(message []byte) bool {
+	if !bytes.Contains(message, []byte(`"debtor_account"`)) || !bytes.Contains(message, []byte(`/v4"`)) {
+		return false
+	}
+	_, err := ParsePayout(message)
+	return err != nil && !errors.Is(err, ErrNotPayout)
 }
 
 func (m *payoutMembers) parseRecord(record []byte) (Amount, error) {
-	if !HasInstruction(record) {
+	if !IsPrivate(record) || !bytes.HasPrefix(record, []byte(`{"account":`)) {
 		return m.classifyMessage(record)
 	}
 	amount, err := m.parsePayout(record, &recordLayout)

@@ -84,3 +84,14 @@ func FuzzParseInstruction(f *testing.F) {
 		}
 	})
 }
+
+func TestHasInstructionFindsARecordInAnyEncoding(t *testing.T) {
+	for message, expected := range map[string]bool{
+		payoutcases.Record: true, strings.ReplaceAll(payoutcases.Record, `":"`, `": "`): true, strings.ReplaceAll(payoutcases.Record, "/", `\/`): true,
+		`{"type":"custody/payout/v4","debtor_account":"1"}`: true, payoutcases.Version4: false, `{"debtor_account":"1","api":"/v4"}`: false,
+	} {
+		if actual := receipt.HasInstruction([]byte(message)); actual != expected {
+			t.Errorf("HasInstruction(%s) is %t, expected %t", message, actual, expected)
+		}
+	}
+}

@@ -10,6 +10,9 @@ Status: fixed. Rank 2.
 
 **Fix.** A row without a scheme is refused locally if its lookup shows a private payout. A file without any objection has no lookups and is still sent in clear, as are the rows of an archived message; the manual says the first.
 
+The SDK's guard against a record that is sent as a message had a similar gap. It knew only the canonical encoding, so a record with Python's default spaces reached the parties.
+It now recognizes any encoding (`TestHasInstructionFindsARecordInAnyEncoding` in `receipt`).
+
 **Cost.** None.
 
 **Test.** `TestPrivatePayoutsArePaidOnceAndReachNoParty` in `test/clients`, which searches every party's envelopes.
