@@ -112,7 +112,10 @@ The release `9c60989` and `761c2e4` ran alternately, three times each, on an oth
 | every fsync 400 ms, 2,000/s | 25,889 to 37,675 misses; 16 to 21 | 3,313, 2,969, 3,313 ms; 0 |
 | hosts stop for up to 1 s, 2,000/s | 2,797, 2,742, 2,661 ms; 71 to 77 | 2,270, 2,292, 1,994 ms; 0 to 1 |
 
-On starved hosts the median rose, from 674–709 to 709–823 ms. Replacing a stopped leader at once does help some requests.
+The final rule ran on eight cores with faults of 15 s. In the table's order its worst windows were 146, 798, 918, 1,494 (three runs), 2,911 and 1,602 ms, with no miss, and one term change on the starved hosts.
+It passed 14,000 liveness schedules, in which the highest latency after recovery was 1.47 s.
+
+In the table's runs on starved hosts the median rose, from 674–709 to 709–823 ms. Replacing a stopped leader at once does help some requests.
 
 ## Cost
 
