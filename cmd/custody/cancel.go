@@ -24,24 +24,14 @@ func (*cancelCommand) Help() string {
 	return "Prints the proof as one line of JSON, which `custody verify` checks. " +
 		"Exit code 0: the ID is cancelled, and the payout may be issued under a new ID. " +
 		"Exit code 2: the ID is signed, and the line is its receipt. " +
-		"Exit code 3: the ID is logged with a payout of another amount, or to another valid IBAN, than the expected one. " +
+		"Exit code 3: the ID is logged with a payout of another amount, or to another valid IBAN, than the expected one, and its payee is not hidden. " +
 		"Exit code 1: nothing is decided, also if the logged payout differs but may pay the expected amount to the expected payee."
 }
 
 // conflictError means that the ID is proven to be logged with another amount or IBAN.
-type conflictError struct {
-	requestID, difference string
-	// hasHiddenPayee means that only the hash of the logged payout's instruction is known.
-	hasHiddenPayee bool
-}
+type conflictError struct{ requestID, difference string }
 
 func (e conflictError) Error() string {
-	if e.hasHiddenPayee {
-		return fmt.Sprintf("request_id %q is logged with another payout, so yours is not signed and never will be under this ID: %s\n"+
-			"that payout may pay your payee, so use no fresh ID before every bank that could pay it has refused it or has said whom it paid; "+
-			"`custody cancel --key`, without --expected, prints its receipt for `custody bank refuse`\n"+
-			"if you did not issue it, the submitter's key or token is stolen", e.requestID, e.difference)
-	}
 	return fmt.Sprintf("request_id %q is logged with another payout, so yours is not signed and never will be under this ID: %s\n"+
 		"if you did not issue the logged payout, the submitter's key or token is stolen: have its payouts voided, and give yours a fresh ID, "+
 		"unless you have already signed a replacement for it\nif the logged payout names your payee, what a bank pays for it counts towards the debt", e.requestID, e.difference)
@@ -177,7 +167,7 @@ func reportSigned(request expectedRequest, signed *receipt.Receipt) error {
 		return fmt.Errorf("request_id %q is logged with a payout that differs from its row: %s\n"+
 			"nothing is decided, because the payout file may be misread; repeat the command with the options that resolve this:\n%w", request.RequestID, difference, request.objections)
 	case relation == payoutfile.RelationOtherPayout:
-		return conflictError{request.RequestID, difference, signed.LacksInstruction()}
+		return conflictError{request.RequestID, difference}
 	case relation == payoutfile.RelationUndecided:
 		return fmt.Errorf("request_id %q is logged with a payout that is not the expected one, but may pay the same payee: %s\n"+
 			"a fresh ID or a replacement could pay twice, so issue neither before every bank that could pay the logged payout has refused or returned it; "+

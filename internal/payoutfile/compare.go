@@ -52,8 +52,8 @@ const (
 	// pay_by, lacks the account or the bank, or has another form of the bank's name. A replacement is safe.
 	RelationEquivalent
 	// RelationOtherPayout means that the message has another amount, or that the accounts are two valid and different
-	// IBANs. No other account and no name proves another payee, since each has several spellings,
-	// and neither does the hash of an instruction.
+	// IBANs. No other account and no name proves another payee, since each has several spellings.
+	// A message that has only the hash of its instruction never has this relation, since nobody can read its payee.
 	RelationOtherPayout
 )
 
@@ -66,6 +66,9 @@ func ComparePayouts(expected, logged []byte) Relation {
 	row, rowErr := receipt.ParseRecord(expected)
 	signed, signedErr := receipt.ParseRecord(normalized)
 	if rowErr != nil || signedErr != nil {
+		return RelationUndecided
+	}
+	if signed.LacksInstruction() {
 		return RelationUndecided
 	}
 	if signed.Amount != row.Amount || signed.Account != row.Account && account.IsIBAN(signed.Account) && account.IsIBAN(row.Account) {

@@ -77,7 +77,7 @@ func TestHashDecidesNothingAboutThePayee(t *testing.T) {
 		{payoutcases.Record, payoutcases.Version4, RelationUndecided},
 		{payoutcases.Version2, payoutcases.Version4, RelationUndecided},
 		{payoutcases.Record, payoutcases.Version2, RelationUndecided},
-		{payoutcases.Record, strings.Replace(payoutcases.Version4, "12.50", "99.00", 1), RelationOtherPayout},
+		{payoutcases.Record, strings.Replace(payoutcases.Version4, "12.50", "99.00", 1), RelationUndecided},
 		{payoutcases.Record, strings.Replace(payoutcases.Record, "é", "e\u0301", 1), RelationSame},
 	} {
 		if relation := ComparePayouts([]byte(test.expected), []byte(test.logged)); relation != test.relation {

@@ -8,7 +8,8 @@ Status: fixed. Rank 1.
 
 **Cause.** After exit code 3 the banks had to refuse the logged payout only if it *named* the same payee. A hash names nobody, so that step never applied.
 
-**Fix.** The message and the reissue rules treat a hidden payee as possibly the same one. The exit code stays 3, since it states a proven fact, and never permitted a fresh ID without a look at the payee.
+**Fix.** A logged payout without its instruction is always undecided, so the command exits with 1, and the procedure for that case applies.
+The first fix kept exit code 3 and changed only the message and the manual. A script that reissues after 3 would still have paid twice, so it was replaced.
 
 **Cost.** A thief's private payout under a platform's ID needs the banks' refusal before the reissue.
 

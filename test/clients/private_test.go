@@ -103,11 +103,11 @@ func TestPrivatePayoutsArePaidOnceAndReachNoParty(t *testing.T) {
 	p.writeFile("export.csv", "request_id,key_id,amount,currency,beneficiary,reference,Batch Tag\na,key-1,10.50,EUR,Hidden Payee,,7x\n")
 	p.runCommand(1, "logged with a private payout", "sign --out export.jsonl export.csv")
 
-	// Only the amount, never the hash, shows that a logged payout is another one.
+	// A logged payout whose payee is hidden permits no fresh ID, whatever its amount.
 	p.writeFile("other.csv", privateHeader+formatPrivateRow("a", "", payeeAccount, newAccount)+formatPrivateRow("b", "", "10.50", "7")+formatPrivateRow("d", ""))
 	p.runCommand(1, "payee was not compared", "cancel --expected other.csv a")
-	p.runCommand(3, `amount is "10.50"`, "cancel --expected other.csv b")
-	p.runCommand(3, "use no fresh ID before", "cancel --expected other.csv b")
+	p.runCommand(1, `amount is "10.50"`, "cancel --expected other.csv b")
+	p.runCommand(1, "could pay twice", "cancel --expected other.csv b")
 	p.runCommand(0, "is cancelled", "cancel --expected other.csv d")
 	p.runCommand(1, "0 signed, 0 already signed, 3 refused", "sign --out other.jsonl other.csv")
 	p.runCommand(2, `account is "`+payeeAccount, "reconcile --policy policy.txt --key key-1 --expected other.csv receipts.jsonl")
