@@ -89,3 +89,47 @@ Welch's |t| for 150,000 samples, against a threshold of 4.5, one run each:
 | AVX2 | 1.27.3 | 1.5 | 1.3 | 21 |
 | AVX-512 | 1.26.8 | 1.6 | 0.7 | 73 |
 | AVX-512 | 1.27.3 | 1.7 | 1.5 | 75 |
+
+## The signer's scalar work
+
+µs an item for 128 items with AVX-512, in three alternating rounds. Each figure is the best of 25 runs of 5 ms, and each row includes those above it.
+
+| Change | Nonces | Shares |
+|---|---|---|
+| none (`51262f7`) | 2.99, 3.13, 3.23 | 4.81, 4.89, 4.90 |
+| a table of G/8, in place of dividing each secret by 8 | 2.99, 3.13, 3.11 | 4.75, 4.88, 4.89 |
+| the seeds of a batch from one ChaCha20 key (`2043469`) | 2.63, 2.71, 2.77 | 4.84, 4.96, 5.01 |
+| not a product: the seed is not hashed at all | 2.47, 2.46, 2.53 | 4.69, 4.77, 4.95 |
+
+- **The table gained nothing measurable**, though a profile had promised 2%. It stays, because it removes an operation on secrets.
+- **One key for a batch saves 13% of a nonce.** Each seed had cost a read of `crypto/rand` and a digest. The hedge is unchanged, since the key is such a draw.
+  Fresh randomness for each seed protected only against a copy of the process made within one batch, and a copy made just after it repeats the nonces anyway.
+- **The nonces' hashes stay serial.** The last row is the most that lanes could save: 0.35 µs a signer, or 1.4 µs a signature, which is under 1% of the cluster's time.
+  Lanes would save about two thirds of that, and would put seeds into a buffer that needs its own erasure.
+- **Reducing digests** modulo the group order is 9% of the shares' time, in five Montgomery multiplications of `edwards25519`. Our own reduction would save about 1.5 µs
+  a signature by estimate. It was not built, so that all scalar arithmetic stays in that library.
+
+## Result
+
+µs for all the arithmetic of a signature, which is the sum that [the first backend's journal](vector-arithmetic.md#result) defines, at `2043469`. The three rounds
+alternate, and each stage is the best of five runs of 10 ms. The load average rose to 220 during them.
+
+| Backend | Go | 128 items | 32 items |
+|---|---|---|---|
+| scalar | 1.26.8 | 157, 150, 169 | 152, 156, 162 |
+| AVX2 | 1.26.8 | 81, 90, 76 | 100, 99, 107 |
+| AVX2 | 1.27.3 | 77, 82, 86 | 105, 103, 109 |
+| AVX-512, before this work | 1.26.8 | 40, 43, 50 | 53, 59, 59 |
+| AVX-512 | 1.26.8 | 41, 46, 46 | 53, 54, 58 |
+| AVX-512 | 1.27.3 | 40, 41, 49 | 51, 56, 69 |
+
+AVX2 is 1.9 times as fast as the scalar backend at 128 items: nonces 2.9 times, group commitments 1.9 times, and shares only 1.5 times. The scalar backend skips zero digits in the
+last two, which lanes cannot. The gain of the seeds, about 1.6 µs, is within this table's noise.
+
+The whole cluster and its generator then shared eight cores, with AVX-512 off and an overload of 80,000 payouts/s in calls of 20, for 6 s a run.
+
+| Build | Goodput, 1,000/s | µs a signature | Signers' µs |
+|---|---|---|---|
+| the fourth version (`9c60989`), scalar | 22.6, 20.1, 20.6 | 341, 361, 341 | 170, 175, 166 |
+| before this backend (`b96909a`), scalar | 21.0, 17.9, 17.1 | 344, 425, 429 | 167, 208, 209 |
+| the same with the AVX2 backend | 29.7, 27.2, 30.3 | 249, 271, 239 | 95, 110, 96 |
