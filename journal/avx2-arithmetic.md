@@ -133,3 +133,21 @@ The whole cluster and its generator then shared eight cores, with AVX-512 off an
 | the fourth version (`9c60989`), scalar | 22.6, 20.1, 20.6 | 341, 361, 341 | 170, 175, 166 |
 | before this backend (`b96909a`), scalar | 21.0, 17.9, 17.1 | 344, 425, 429 | 167, 208, 209 |
 | the same with the AVX2 backend | 29.7, 27.2, 30.3 | 249, 271, 239 | 95, 110, 96 |
+| the fourth version, 15 minutes later | 20.0, 22.2, 21.2 | 384, 355, 358 | 189, 179, 180 |
+| `7121ca8`, with the seeds' change, alternating with the row above | 28.9, 33.0, 31.2 | 253, 234, 226 | 96, 90, 94 |
+
+That is 1.44 to 1.49 times the fourth version's goodput. **The goal of 1.7 times is missed.** In one profile of the last build, package `curve` and its scalar field took 39% of all
+CPU time, the kernel 17%, the Go runtime 14%, `edwards25519` 6% and SHA-256 4%. The AVX2 multiplications and squarings are 21%. At their roofline they would save 7% of the total,
+and the goal needs 14%, so at least half must come from outside the arithmetic.
+
+SHA-256 in lanes was not built. Its 4% is the most that it could save, AVX2 lanes are unlikely to beat the SHA instructions, and it needs batch interfaces in the tree, the state and the gate.
+
+With AVX-512 on, in 1,000/s:
+
+| Build | Three rounds | Five later rounds |
+|---|---|---|
+| the fourth version | 42.1, 43.2, 48.6 | 43.1, 46.2, 44.1, 49.7, 44.6 |
+| `7121ca8` | 40.8, 39.1, 45.7 | 44.0, 36.1, 45.6, 42.6, 38.5 |
+| `7121ca8`, with `curve`, `frost` and `entropy` from before this work | | 39.7, 41.5, 38.4, 39.1, 36.1 |
+
+`7121ca8` is about 5% slower than the fourth version, and the last row shows that this work is not the cause. Replicas, signers and the SDK all take more time. The cause was not found.
