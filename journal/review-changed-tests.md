@@ -43,6 +43,13 @@ With the new rule, 2 of 40 and 24 of 80 clients lost their readiness, each withi
 Each of these tests failed when its fix was removed: `TestFaultyRequesterIsLimitedOnceTheHonestPartyFetches`, `TestDistantPeersAreNotTakenForCongestion`, `TestLowestRateFollowsTheEntryRate`,
 `TestWindowFillsTheLinkWithABoundedQueue`, `TestFreshSearchReadsOneRunAtAnySize`, and the test of the failover.
 
+## The leader timeout and the waits for fsync
+
+- The final rule of the margin changed no limit or seed of the test that had failed. It deleted one test, together with the rule that it tested. It [misses the promise beside two faulty leaders](bugs/faulty-leaders-beside-slow-disks.md).
+- The early return of `Table.Sync` is safe. Only a `Sync` that holds `syncMutex` clears a dirty flag, and it records its error before it releases that mutex, for which the caller waits.
+- With slow copies, the highest latency of eight seeds was 496, 405 and 532 ms at round trips of 30, 90 and 120 ms. A false penalty gives one submitter the latency of the [variant without early proposals](early-proposals.md). Both keep the promise.
+- The inputs of `TestWindowFollowsQueueingDelayAndNotCommitTime` rose by about a fifth, together with the tolerated time of a commit. The overload tests of the SDK's model kept their limits.
+
 ## The store
 
 **Locks.** Storage, the index, the chain, the transfer and the durable files pass under the race detector. The mutexes for blocks and entries each had one calling goroutine, and the tree keeps its own. A comparison of each function before and after the split showed no further lost lock, and no changed order of writes and fsyncs.

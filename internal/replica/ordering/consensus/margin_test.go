@@ -80,6 +80,29 @@ func TestSlowQuorumKeepsItsLeader(t *testing.T) {
 	}
 }
 
+// The slow disks are those of honest parties, and have raised their margins when the leader and its successor become faulty.
+func TestFaultyLeadersBesideSlowDisksKeepPromisedLatency(t *testing.T) {
+	t.Parallel()
+	checkLatency := func(fsyncDelay time.Duration) error {
+		s := startCluster(t, 30*time.Millisecond)
+		faulty := getLeaders(s)
+		honest := slices.DeleteFunc(slices.Clone(s.hosts), func(h *simHost) bool { return slices.Contains(faulty, h) })
+		slowDisks(honest[2:], fsyncDelay)
+		measureLatencies(t, s, 2*time.Second)
+		for _, h := range faulty {
+			h.withholdsProposals, h.withholdsSignatures = true, true
+		}
+		if p99 := getP99(measureLatencies(t, s, 10*time.Second)); p99 >= promisedLatency {
+			return fmt.Errorf("p99 is %s with fsyncs of %s, expected under %s", p99, fsyncDelay, promisedLatency)
+		}
+		return nil
+	}
+	if err := checkLatency(100 * time.Millisecond); err != nil {
+		t.Error(err)
+	}
+	suite.ExpectFailure(t, suite.KnownBug{Name: "faulty-leaders-beside-slow-disks"}, func() error { return checkLatency(200 * time.Millisecond) })
+}
+
 // The disks become slow under load, and their fsyncs drift out of phase, so no silence lasts a whole fsync.
 func TestOnsetOfSlowDisksEndsNoTerm(t *testing.T) {
 	t.Parallel()
