@@ -104,6 +104,8 @@ Welch's |t| for 150,000 samples, against a threshold of 4.5, one run each:
 - **The table gained nothing measurable**, though a profile had promised 2%. It stays, because it removes an operation on secrets.
 - **One key for a batch saves 13% of a nonce.** Each seed had cost a read of `crypto/rand` and a digest. The hedge is unchanged, since the key is such a draw.
   Fresh randomness for each seed protected only against a copy of the process made within one batch, and a copy made just after it repeats the nonces anyway.
+  **It was reverted all the same.** The rule is that each nonce has its own fresh input from `crypto/rand`, which an auditor can check in one line. The gain was 1.5 µs a signature, under 1% of
+  the cluster's time. The figures of goodput in this file were measured with the change.
 - **The nonces' hashes stay serial.** The last row is the most that lanes could save: 0.35 µs a signer, or 1.4 µs a signature, which is under 1% of the cluster's time.
   Lanes would save about two thirds of that, and would put seeds into a buffer that needs its own erasure.
 - **Reducing digests** modulo the group order is 9% of the shares' time, in five Montgomery multiplications of `edwards25519`. Our own reduction would save about 1.5 µs

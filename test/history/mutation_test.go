@@ -26,8 +26,8 @@ func TestProductMutations(t *testing.T) {
 		{"signer-keeps-nonces", "internal/signer/nonce/pool.go", "delete(p.unused, firstSequence+offset)",
 			"if (firstSequence+offset)%8 == 1 { slot = new(*slot) } else { delete(p.unused, firstSequence+offset) }", "replay-commitments", ReusedNonce},
 		{"signer-ignores-opening", "internal/signer/gate/gate.go", "receipt.ComputeCommitment(salt, message) != entry.Commitment", "salt == nil", "request-unlogged", UngatedShare},
-		{"nonces-are-not-random", "internal/crypto/frost/nonce.go", "nonce.expandSeed(",
-			"nonce.seed = [32]byte{byte(firstIndex/2 + i), 1}; nonce.expandSeed(", "none", RepeatedCommitment},
+		{"nonces-are-not-random", "internal/crypto/frost/nonce.go", "entropy.DrawSecret(entropyState, &nonce.seed)",
+			"entropy.DrawSecret(entropyState, new([32]byte)); nonce.seed = [32]byte{byte(firstIndex/2 + i), 1}", "none", RepeatedCommitment},
 		// It trusts only some, because the scenario waits for a receipt.
 		{"sdk-trusts-one-refusal", "client/keys.go", "matchCount >= protocol.WeakQuorum", "matchCount >= protocol.WeakQuorum || t[id-1][0]%8 == 0", "refuse-and-log", FalseRefusal},
 	} {

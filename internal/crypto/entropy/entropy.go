@@ -12,8 +12,6 @@ import (
 	"os"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/crypto/chacha20"
 )
 
 const domain = "custody/entropy/v1"
@@ -41,22 +39,4 @@ func DrawSecret(state, secret *[32]byte) {
 	rand.Read(buffer[copy(buffer[:], state[:]):])
 	buffer = sha512.Sum512(buffer[:])
 	copy(secret[:], buffer[copy(state[:], buffer[:]):])
-}
-
-// DrawSecrets sets count secrets to consecutive parts of one ChaCha20 key stream, whose
-// key comes from DrawSecret. Without the key, no secret reveals another. It leaves the
-// key on the stack, for the caller to erase.
-func DrawSecrets(state *[32]byte, count int, locateSecret func(index int) *[32]byte) {
-	var key [chacha20.KeySize]byte
-	var zeroNonce [chacha20.NonceSize]byte // Each key has one stream.
-	DrawSecret(state, &key)
-	stream, err := chacha20.NewUnauthenticatedCipher(key[:], zeroNonce[:])
-	if err != nil {
-		panic(err) // It fails only for other sizes of key and nonce.
-	}
-	for index := range count {
-		secret := locateSecret(index)[:]
-		clear(secret)
-		stream.XORKeyStream(secret, secret)
-	}
 }

@@ -28,11 +28,8 @@ type Nonce struct {
 func GenerateNoncesAt(entropyState *[32]byte, nonces []*Nonce) (commitments []byte) {
 	commitments = make([]byte, len(nonces)*CommitmentSize)
 	curve.ComputeWitnesses(commitments, func(scalars []edwards25519.Scalar, firstIndex int) {
-		// The first call draws all seeds, because ComputeWitnesses erases its stack frames.
-		if firstIndex == 0 {
-			entropy.DrawSecrets(entropyState, len(nonces), func(index int) *[seedSize]byte { return &nonces[index].seed })
-		}
 		for i, nonce := range nonces[firstIndex/2:][:len(scalars)/2] {
+			entropy.DrawSecret(entropyState, &nonce.seed)
 			nonce.expandSeed((*[2]edwards25519.Scalar)(scalars[2*i:]))
 		}
 	})
