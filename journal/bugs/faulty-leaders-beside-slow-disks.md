@@ -4,8 +4,8 @@ Status: open. Rank 2.
 
 **Found by** a model that [reviewed the final rule](../review-changed-tests.md) of the [leader timeout](../quorum-response-time.md).
 
-**How it shows.** Some honest parties have slow disks. The leader and its successor then withhold their proposals and signatures. These are the worse p99 of two seeds, in ms, over the next 10 s of the simulation at a round trip of 30 ms.
-It was not run on real processes, nor with 9c60989.
+**How it shows.** Some parties get slow disks. The leader and its successor then withhold their proposals and signatures. These are the worse p99 of two seeds, in ms, over the next 10 s of the simulation at a round trip of 30 ms.
+It was not run on real processes, nor with 9c60989. With three slow disks, their onset also ended a term in each run from 100 ms on.
 
 | An fsync takes, ms | One slow disk | Three | Five |
 |--:|--:|--:|--:|

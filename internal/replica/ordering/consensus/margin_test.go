@@ -80,16 +80,14 @@ func TestSlowQuorumKeepsItsLeader(t *testing.T) {
 	}
 }
 
-// The slow disks are those of honest parties, and have raised their margins when the leader and its successor become faulty.
+// Three slow disks have raised the margins, and may have ended a term, when the leader and its successor become faulty.
 func TestFaultyLeadersBesideSlowDisksKeepPromisedLatency(t *testing.T) {
 	t.Parallel()
 	checkLatency := func(fsyncDelay time.Duration) error {
 		s := startCluster(t, 30*time.Millisecond)
-		faulty := getLeaders(s)
-		honest := slices.DeleteFunc(slices.Clone(s.hosts), func(h *simHost) bool { return slices.Contains(faulty, h) })
-		slowDisks(honest[2:], fsyncDelay)
+		slowDisks(s.hosts[4:], fsyncDelay)
 		measureLatencies(t, s, 2*time.Second)
-		for _, h := range faulty {
+		for _, h := range getLeaders(s) {
 			h.withholdsProposals, h.withholdsSignatures = true, true
 		}
 		if p99 := getP99(measureLatencies(t, s, 10*time.Second)); p99 >= promisedLatency {
