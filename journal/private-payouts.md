@@ -90,4 +90,8 @@ because the benchmark did not yet repeat an `overloaded` call.
 
 So one pair of the ledger missed the goal. It hashes and parses an instruction three times, to verify it, to check it and to write its record, and could keep the first result.
 
+One pair with a million payouts a step, on the same three CPUs, took 88.7 and 96.8 s in `custody sign`, 72.9 and 79.6 s at the gateway, and 11.3 and 13.5 s in the ledger. Those ratios are 1.09, 1.09 and 1.20.
+
+The gateway's lookups fit in one call. On a cluster of four keys, one call of 15,000 payouts took 1.4 s, one of as many replacements 3.4 s, and one of as many invalid IBANs 0.7 s.
+
 The shared parser costs the replicas a little for every payout. `BenchmarkCheckMessage/v2` took 433, 421 and 415 ns before, and 464, 445 and 489 ns after, in alternate runs.
