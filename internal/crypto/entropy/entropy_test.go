@@ -3,6 +3,7 @@ package entropy
 import (
 	"testing"
 	"testing/cryptotest"
+	"testing/synctest"
 )
 
 func TestSecretsAreDistinctIfRandomSourceRepeats(t *testing.T) {
@@ -28,4 +29,19 @@ func TestCopiedStateGivesDistinctSecrets(t *testing.T) {
 	if first == second {
 		t.Error("the secret does not depend on crypto/rand")
 	}
+}
+
+func TestStateDependsOnLongTermSecret(t *testing.T) {
+	defer stateCount.Store(stateCount.Load())
+	synctest.Test(t, func(t *testing.T) { // The clock does not advance.
+		deriveState := func(longTermSecret string) (state [32]byte) {
+			stateCount.Store(0)
+			InitializeState(&state, []byte(longTermSecret))
+			return state
+		}
+		first, repeated, second := deriveState("first"), deriveState("first"), deriveState("second")
+		if first != repeated || first == second {
+			t.Errorf("got states %x, %x and %x, expected only the first two to be equal", first, repeated, second)
+		}
+	})
 }
