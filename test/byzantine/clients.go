@@ -1,6 +1,8 @@
 package byzantine
 
 import (
+	"math"
+
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 )
@@ -43,6 +45,9 @@ func (c *clientLink) rewriteRequest(request *wire.ClientRequest) bool {
 }
 
 func (c *clientLink) rewriteResponse(response *wire.ClientResponse) bool {
+	if pong := response.GetPong(); pong.GetGrant() != nil {
+		c.forgeGrant(pong)
+	}
 	if outcome := response.GetOutcome(); outcome != nil {
 		if len(outcome.TreeRoot) > 0 && c.recordAction(ForgeReceipts) {
 			outcome.TreeRoot = falseRoot[:]
@@ -59,6 +64,15 @@ func (c *clientLink) rewriteResponse(response *wire.ClientResponse) bool {
 		}
 	}
 	return c.rewriteSignerResponse(c.link, response)
+}
+
+func (c *clientLink) forgeGrant(pong *wire.Pong) {
+	switch {
+	case c.recordAction(GrantNothing):
+		pong.Grant = &wire.Grant{EnvelopeGapUs: math.MaxUint32, Saturated: true}
+	case c.recordAction(GrantEverything):
+		pong.Grant = &wire.Grant{CreditCount: math.MaxUint32}
+	}
 }
 
 // forgeEvidence falsifies one field of a result that has entries. The first index selects it.

@@ -180,6 +180,10 @@ const (
 	RefuseAndLog Behavior = "refuse-and-log"
 	// NeverAnswer answers pings and offers nonces, and ignores everything else.
 	NeverAnswer Behavior = "never-answer"
+	// GrantNothing grants no credit, asks for the longest envelope gap and reports saturation.
+	GrantNothing Behavior = "grant-nothing"
+	// GrantEverything grants the most credits that a pong can state, and never reports saturation.
+	GrantEverything Behavior = "grant-everything"
 )
 
 // Other behaviours.

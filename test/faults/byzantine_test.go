@@ -46,6 +46,8 @@ var byzantineScenarios = []scenario{
 	newCollusion(byzantine.ForgeReceipts),
 	newCollusion(byzantine.RefuseAndLog),
 	newCollusion(byzantine.NeverAnswer),
+	newCollusion(byzantine.GrantNothing),
+	newCollusion(byzantine.GrantEverything),
 	newCollusion(byzantine.ForkCheckpoint),
 	newCollusion(byzantine.Flood),
 	{name: string(byzantine.ObstructTransfers), faultyParties: firstLeaders, inject: (*run).returnBesideObstructedTransfers},

@@ -4,10 +4,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"time"
 
+	"github.com/purlane/custody/internal/network/credit"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/internal/verify/monitor"
@@ -107,6 +109,8 @@ func (r *run) checkEffect(behavior byzantine.Behavior) error {
 		return r.checkNamed(faultyParties, getFaultSeries("late"), sdkPrefix+getFaultSeries("late"))
 	case byzantine.NeverAnswer:
 		return r.checkNamed(faultyParties, sdkPrefix+getFaultSeries("late"))
+	case byzantine.GrantNothing, byzantine.GrantEverything:
+		return r.checkMergedGrant()
 	case byzantine.SignLate:
 		return r.checkLateShares()
 	case byzantine.ForgeReceipts:
@@ -151,6 +155,14 @@ func (r *run) checkLateShares() error {
 	r.result.figures["late_faults"], r.result.figures["delayed_responses"] = int64(lateCount), int64(delayedCount)
 	if r.profile.assertsLatency && 2*lateCount >= delayedCount {
 		return fmt.Errorf("%d of %d delayed responses were hedged, expected less than half", lateCount, delayedCount)
+	}
+	return nil
+}
+
+// checkMergedGrant returns an error unless the SDK follows the grant of an honest party, which covers at least one envelope.
+func (r *run) checkMergedGrant() error {
+	if limit := r.sumHonestMetrics()[sdkPrefix+"custody_client_request_limit"]; limit < credit.EnvelopeCost || limit >= math.MaxUint32 {
+		return fmt.Errorf("the SDK follows a grant of %g credits, expected that of an honest party", limit)
 	}
 	return nil
 }
