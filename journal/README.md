@@ -118,6 +118,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Final check of the claims](final-check.md)
 - [Final check with membership epochs](final-check-epochs.md)
 - [Final check with packed envelopes and the bank's ledger](final-check-payouts.md)
+- [Final check with credits and the rolling upgrade](final-check-credits.md)
 - [Review of consensus with a stable leader](review-consensus.md)
 - [Model review of the membership protocol](review-membership.md)
 - [Review of the payment path](review-payments.md)
