@@ -1,8 +1,8 @@
 # Final check with credits and the rolling upgrade
 
-A model that had written none of the service made this check. It is no human audit. It tested commits 42abb63 and 7121ca8, and no later one.
-In 27 complete runs with 3,176,697 recorded outcomes it found no wrong answer and no lost data. Four runs of 42abb63 missed the promised latency, all on saturated CPUs.
-No run of 7121ca8 missed it in a window that the checker judges.
+A model that had written none of the service made this check. It is no human audit. It tested commits 42abb63 and 7121ca8, and repeated three schedules on 71d2f04.
+In 30 complete runs with 3,446,153 recorded outcomes it found no wrong answer and no lost data. Four runs of 42abb63 missed the promised latency, all on saturated CPUs.
+No run of a later commit missed it in a window that the checker judges.
 
 ## Method
 
@@ -14,7 +14,7 @@ cancellations that race their payouts, changed keys and limits, polled each part
 | Every signature verifies and is logged. | Ed25519 under the activated key, the salted commitment, the inclusion proof and five cosignatures. |
 | An acknowledged request keeps its position, in one chain. | Every root is that of a prefix of the final log, which all parties hold. The log's order extends the order in real time. |
 | An ID signs one message, and no nonce point repeats. | Each ID has one entry. No two signatures share R. |
-| The spellings of a UUID are one ID after the activation. | Two to four calls in 12 spellings race for each UUID. At most one is logged, and a conflict names that one. The runs logged 17,381 UUIDs. |
+| The spellings of a UUID are one ID after the activation. | Two to four calls in 12 spellings race for each UUID. At most one is logged, and a conflict names that one. The runs logged 21,442 UUIDs. |
 | Refusals, cancellations and limits are true. | Each answer is correct at a log size that was possible during its call. |
 | `overloaded` means that nothing was sent. | No entry has only refused calls as its cause. There were 1,110,661 such refusals of signing requests. |
 | With five healthy parties the p99 is under 2 s. | Each 10-second window, for signing, lookups and cancellations. A refusal is a miss. Windows with a deliberate overload are not judged. |
@@ -54,8 +54,11 @@ The p99 is that of signing in the worst judged window. A dash means that the run
 | 7121ca8 | cut and reset links, 9619 | 3; 80; 300 | 1,047 | passed |
 | 7121ca8 | refreshes with faults, 9620 | 3; 80; 300 | 1,386 | passed |
 | 7121ca8 | none, 9622 | 3; 80; 1,500 | 952 | passed |
+| 71d2f04 | Byzantine leaders, 9508 | 8; 30; 4,000 | 1,267 | passed |
+| 71d2f04 | leaders killed, paused and rolled back, 9605 | 3; 80; 300 | 856 | passed |
+| 71d2f04 | slow disks, 9618 | 3; 80; 300 | 1,184 | passed |
 
-The runs 9604 and 9605, and the end of 9603, may have shared their cores with a full test run, so their latencies are no measurement.
+On 42abb63, the runs 9604 and 9605, and the end of 9603, may have shared their cores with a full test run, so their latencies are no measurement.
 An upgrade started from 9c60989 and kept one of its gateways. It installed the parties in random order with a fault after each, took one back, and activated the rules while the leader
 or all parties were killed. It then restored two disks from before the activation, and paused two other parties.
 
