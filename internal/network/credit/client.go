@@ -39,8 +39,8 @@ type Client struct {
 	// openedCost and closedCost are sums over all tickets.
 	openedCost, closedCost float64
 	// These describe the latest delivery.
-	wasQueued        bool
-	latestCommitTime time.Duration
+	wasQueued                          bool
+	latestCommitWait, latestCommitTime time.Duration
 	// share is the client's part of the shared credits.
 	share float64
 }
@@ -115,10 +115,23 @@ func (c *Client) getCommitTime(now time.Time) time.Duration {
 	return max(min(elapsed, stallTime), c.throughput.commitTime)
 }
 
+// isCommitQueued follows the estimated delay of a commit, unless the measured wait refutes it.
+// Large envelopes and a few late pings raise that estimate also while commits are quick.
+func (c *Client) isCommitQueued(now time.Time) bool {
+	wait := c.latestCommitWait
+	if wait == 0 {
+		return c.getCommitDelay(now) > saturationDelay // No commit has been measured.
+	}
+	if oldest := c.uncommitted.Front(); oldest != nil {
+		wait = max(wait, now.Sub(oldest.Value.(*Ticket).submittedAt))
+	}
+	return min(c.getCommitDelay(now), wait-c.computeCommitTime(now, wait)) > saturationDelay
+}
+
 // isSaturated is false in a stall, in which the processors are idle and no submission ends.
 func (c *Client) isSaturated(now time.Time) bool {
 	isDelivering := now.Sub(c.window.throughput.closedAt) < maxDeliveryGap
-	return c.getCommitDelay(now) > saturationDelay || isDelivering && (c.wasQueued || c.throughput.hasMetQueue(now))
+	return c.isCommitQueued(now) || isDelivering && (c.wasQueued || c.throughput.hasMetQueue(now))
 }
 
 func (c *Client) getDemandedCost() float64 { return max(c.demand.Cost, c.openedCost-c.closedCost) }

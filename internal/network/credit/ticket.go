@@ -83,7 +83,8 @@ func (t *Ticket) Close(now time.Time, isDelivered bool) {
 		return
 	}
 	latency := now.Sub(t.openedAt)
-	c.latestCommitTime = c.computeCommitTime(now, t.committedAt.Sub(t.submittedAt))
+	c.latestCommitWait = t.committedAt.Sub(t.submittedAt)
+	c.latestCommitTime = c.computeCommitTime(now, c.latestCommitWait)
 	queueingDelay := latency - c.latestCommitTime - c.demand.RoundTrip
 	c.wasQueued = queueingDelay > saturationDelay
 	delivered := delivery{t.cost, latency, c.latestCommitTime, c.wasQueued}

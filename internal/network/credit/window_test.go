@@ -77,6 +77,16 @@ func TestModerateWaitForProcessorsDoesNotShrinkTheGrant(t *testing.T) {
 	}
 }
 
+func TestQuickCommitsOfLargeEnvelopesAreNoSaturation(t *testing.T) {
+	const ms = time.Millisecond
+	client := new(Window).AddClient("backend")
+	times := stageTimes{intake: 3 * ms, link: 30 * ms, commit: 100 * ms, signing: 60 * ms}
+	now := runSubmissions(client, times)
+	if grant := client.ComputeGrant(now, Demand{Cost: highDemand.Cost, LinkDelay: times.link}); grant.IsSaturated {
+		t.Errorf("got %+v at a latency of 160 ms, expected no saturation", grant)
+	}
+}
+
 func TestClientsThatStartTogetherShareOneWindow(t *testing.T) {
 	var w Window
 	clients := []*Client{w.AddClient("a"), w.AddClient("b"), w.AddClient("b")}
