@@ -106,6 +106,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Roofline of the main job](roofline.md)
 - [The whole cluster on one machine](one-machine.md)
 - [Tuning and measuring on separate machines](separate-machines.md)
+- [The fast network and many clients, on separate machines](fast-network.md)
 - [The cost of envelopes and blocks](batching.md)
 - [The applying stage, and the cost of a block](block-cost.md)
 - [Capacity on one machine](capacity.md)
