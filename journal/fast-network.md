@@ -63,7 +63,7 @@ Four clients sent calls of 20. "Cold start" covers their first 7 s, from an idle
 
 An overload of 300,000/s had an accepted p99 of 1,752 ms and 143,000 answers a second with `7121ca8`. The fixed build had 1,380 ms and 175,000, on the new machines.
 
-**The returning pair misses its goal.** In the two runs that I traced, it applied about 370,000 payouts a second, and had caught up after 4.3 to 5.5 s. To be ready for the next failure it needs 475,000.
+**The returning pair misses its goal.** In the two runs that I traced, it applied about 370,000 payouts a second, and had caught up after 4 to 5.5 s. To be ready for the next failure it needs 475,000.
 Its replica used 3.6 of 8 cores. A third of that went to parsing and preparing fetched envelopes, and the serial stages that sequence and hash were 46 and 43% busy. It fetched about 220 Mbit/s.
 So no single resource was full, and I did not find what it waits for. In the first run the pair was just in time, and three clients had a worst window of at most 604 ms. All stalls were within the return bound.
 
@@ -73,7 +73,7 @@ With `0bb294b`, a client's grant was only 0.3 s of its rate, and all parties rep
 and the pings had a peak delay of 20 to 50 ms. The estimated wait for processors and links was therefore longer than the whole commit. `a84677a` kept that estimate from shrinking the window, but it still meant saturation.
 That ends slow start, and lets the SDK refuse a queue that only waits for a larger grant.
 
-A commit now counts as queued only if its measured wait confirms the estimate. None of the eight cold starts with that rule had a miss, against six of the eight with `0bb294b` or `7121ca8` that had. That is no clean comparison: the machines changed between most of them, and the only
+A commit now counts as queued only if its measured wait confirms the estimate. None of the eight cold starts with that rule had a miss, while five of the eight with `0bb294b` or `7121ca8` had. That is no clean comparison: the machines changed between most of them, and the only
 pair of runs on the same machines had no miss in either. `TestQuickCommitsOfLargeEnvelopesAreNoSaturation` has the measured times, and fails without the rule. A cold start to this rate still has a p99 of up to 2.1 s, where `9c60989` had up to 1.2 s.
 
 The rule could delay the detection of an overload, so I alternated both builds on two cores of one machine, with four clients for 10 s:
@@ -98,9 +98,9 @@ All client processes started at once, 30 or 100 on each machine, with 40 submitt
 | 400 | `7121ca8` | 5.6 | **1,408**; 927 | 1,301 | 55; 48 |
 | | fixed* | 6.4 | **1,142**; 918 | 1,245 | 44; 48 |
 | | fixed* | 6.5 | **1,034**; 767 | 1,035 | 22; 47 |
-@C400
+| | fixed* | 6.8 | 900; 814 | 927 | 22; 13 |
 
-The worst client was on the machine with the highest steal time in each run. With 400 clients, the envelope gap of 550 ms leaves little of the second for such a delay.
+In each run above 1 s, the worst client was on the client machine with the highest steal time. With 400 clients, the envelope gap of 550 ms leaves little of the second for such a delay.
 I have no figure of `9c60989` here: I ended its runs on the first machines, and replaced a machine during its only other one.
 
 ## The reference network

@@ -118,10 +118,11 @@ func (c *Client) getCommitTime(now time.Time) time.Duration {
 // isCommitQueued follows the estimated delay of a commit, unless the measured wait refutes it.
 // Large envelopes and a few late pings raise that estimate also while commits are quick.
 func (c *Client) isCommitQueued(now time.Time) bool {
-	wait := c.latestCommitWait
-	if wait == 0 {
-		return c.getCommitDelay(now) > saturationDelay // No commit has been measured.
+	if c.window.getMeasuredFraction(now) < 1 {
+		// Slow start would overshoot the capacity of a small party before a commit has waited.
+		return c.getCommitDelay(now) > saturationDelay
 	}
+	wait := c.latestCommitWait
 	if oldest := c.uncommitted.Front(); oldest != nil {
 		wait = max(wait, now.Sub(oldest.Value.(*Ticket).submittedAt))
 	}

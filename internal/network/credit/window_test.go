@@ -81,8 +81,16 @@ func TestQuickCommitsOfLargeEnvelopesAreNoSaturation(t *testing.T) {
 	const ms = time.Millisecond
 	client := new(Window).AddClient("backend")
 	times := stageTimes{intake: 3 * ms, link: 30 * ms, commit: 100 * ms, signing: 60 * ms}
-	now := runSubmissions(client, times)
-	if grant := client.ComputeGrant(now, Demand{Cost: highDemand.Cost, LinkDelay: times.link}); grant.IsSaturated {
+	now, demand := runSubmissions(client, times), Demand{Cost: highDemand.Cost, LinkDelay: times.link}
+	if grant := client.ComputeGrant(now, demand); !grant.IsSaturated {
+		t.Errorf("a small party granted %+v, expected saturation", grant)
+	}
+	// This delivery raises the party's throughput above that of a small one.
+	large := client.window.AddClient("other").OpenTicket(now, 10_000, 0)
+	large.MarkSubmitted(now, times.intake)
+	large.MarkCommitted(now, 0)
+	large.Close(now, true)
+	if grant := client.ComputeGrant(now, demand); grant.IsSaturated {
 		t.Errorf("got %+v at a latency of 160 ms, expected no saturation", grant)
 	}
 }
