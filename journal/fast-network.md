@@ -17,7 +17,7 @@ Each party ran as an unprivileged user on its own virtual machine, from a fresh 
 Every client was a process of `test/schedule/runschedule`, with 1% retries and 0.1% conflicts. I added logging and an optional first period of load to a copy of it. The worst window is that of the worst client. No run had a wrong answer.
 
 **The hosts withheld much CPU time.** "Steal" is the highest mean of any party's machine, and then of any client's. Traffic goes through tunnels that use the machines' cores. All builds have the vector arithmetic, and all but `9c60989` the rules of version 5.
-"Fixed" is `7121ca8` with the [change below](#a-cold-start-was-refused). The committed form differs only for a client of which no commit has been measured.
+"Fixed" is `7121ca8` with the [change below](#a-cold-start-was-refused). "Final" also has its limit to parties that are not small, as the code has now.
 
 ## With an MTU of 1,500
 
@@ -53,6 +53,7 @@ Four clients sent calls of 20. "Cold start" covers their first 7 s, from an idle
 | | fixed* | 0; 654 | 0 | 955 | 276 | 34; 14 |
 | | fixed* | 0; 716 | 0 | 552 | 228 | 34; 12 |
 | | fixed* | 0; 839 | 0 | **1,154** | 480 | 30; 17 |
+| | final* | **73,420**; 3,808 | 0 | 831 | 523 | 24; 71 |
 | a pair returns | `0bb294b` | 18,120; 2,014 | 145,000, all of one client | | 488 | 34; 60 |
 | | `9c60989` | 0; 1,044 | 184,240 | | 6,130 | 34; 48 |
 | | `7121ca8` | 115,180; 1,213 | 110,100 | | 1,704 | 36; 34 |
@@ -74,7 +75,7 @@ and the pings had a peak delay of 20 to 50 ms. The estimated wait for processors
 That ends slow start, and lets the SDK refuse a queue that only waits for a larger grant.
 
 A commit now counts as queued only if its measured wait confirms the estimate. None of the eight cold starts with that rule had a miss, while five of the eight with `0bb294b` or `7121ca8` had. That is no clean comparison: the machines changed between most of them, and the only
-pair of runs on the same machines had no miss in either. `TestQuickCommitsOfLargeEnvelopesAreNoSaturation` has the measured times, and fails without the rule. A cold start to this rate still has a p99 of up to 2.1 s, where `9c60989` had up to 1.2 s.
+pair of runs on the same machines had no miss in either. `TestQuickCommitsOfLargeEnvelopesAreNoSaturation` has the measured times, and fails without the rule. A cold start with the fixed build still had a p99 of up to 2.1 s, where `9c60989` had up to 1.2 s.
 
 The rule could delay the detection of an overload, so I alternated both builds on two cores of one machine, with four clients for 10 s:
 
@@ -82,6 +83,11 @@ The rule could delay the detection of an overload, so I alternated both builds o
 |---|---|---|
 | the cluster on one core, 24,000/s | 1,065; 1,586; 1,120 | 1,154; 1,394; 1,213 |
 | links of 10 Mbit/s, 20,000/s | 1,055; 1,602; 1,142 | 1,300; 1,076; 1,201 |
+
+That showed no cost, but `TestReleaseGatewayKeepsFairShare` did. On two cores the new gateway got just under 0.33 of the first overload, which failed the test, and then 0.36. Without the rule it got 0.39, 0.37 and 0.35.
+My guess is that slow start overshoots a link of 10 Mbit/s. The final rule therefore applies only above about 10,000 credits a second, and smaller parties behave as before. Its first run had 0.34, beside a build; the test has little margin on two cores.
+
+The final rule had one run on separate machines. Three clients started without a miss, and with a p99 of at most 467 ms. The fourth was refused 73,420 times, while its host withheld 64 to 88% of its CPU time.
 
 ## Many clients
 
@@ -107,4 +113,10 @@ I have no figure of `9c60989` here: I ended its runs on the first machines, and 
 
 The same machines had 100 Mbit/s for each party, whose servers were pinned to four cores. The MTU stayed at 60,000, and the tunnels could use the other cores, so this is easier than the [reference runs](reference-runs.md). The build was the fixed one, at 12,000/s.
 
-@REFERENCE
+| Schedule | Figure, ms | Three runs | Steal, % |
+|---|---|---|---|
+| `restart-1s`, three returns a run | stall; the bound is 1,167 | **1,255, 1,392, 1,641**; **1,306, 1,172, 1,392**; **1,219**, 1,088, **1,354** | 26; 35; 35 |
+| `random-pairs-fast` for 24 s, with single calls through two TLS gateways | worst window | 1,994; 1,142; 1,494 | 52; 28; 45 |
+
+No request was missed. Each gateway shared its machine with `custody bench`, which verified every receipt. Eight of the nine restarts exceeded the bound, so that bug remains.
+The gateways kept 2 s, once narrowly. These runs had no liars, monitors or history checker, and do not replace an evening.

@@ -40,5 +40,7 @@ The misses with random pairs are of that kind, since their absences are a few se
 
 **Why it is open.** The floor explains the long absences. It does not explain the misses with random pairs, and the return bound only describes them. They were not measured again after the measured window.
 
+At [100,000 payouts/s](../fast-network.md) on 1 Gbit/s, a pair catches up at about 370,000 a second. A failure 4 s after its return from a pause of 15 s stalled calls for up to 2.9 s.
+
 **Test.** `TestChangingPairsKeepPromisedLatency` runs `random-pairs`, and is an expected failure that depends on timing. At its 1,000 payouts/s, the bug can show only on a slow host: one run on two cores had a worst window of 823 ms. `BenchmarkFaults` runs 12,000/s, and requires the return bound at each step.
 The test once required 2 s of a pair that had missed 3.2 MB on 12 Mbit/s, which that link cannot carry. That scenario now tests [the speed of the catch-up](slow-link-catch-up.md).

@@ -8,8 +8,8 @@ Status: fixed. Rank 2.
 
 **Cause.** A party reported saturation whenever its estimated wait for processors and links exceeded 150 ms. Large envelopes and a few late pings raised that estimate above the whole commit of 100 ms.
 
-**Fix.** A commit counts as queued only if its measured wait confirms the estimate.
+**Fix.** Above about 10,000 credits a second, a commit counts as queued only if its measured wait confirms the estimate.
 
-**Cost.** A party notices an overload of its processors only once a commit has waited. The p99 of accepted calls [did not change measurably](../fast-network.md#a-cold-start-was-refused).
+**Cost.** Such a party notices an overload of its processors only once a commit has waited. The [measurements](../fast-network.md#a-cold-start-was-refused) are from noisy hosts, and one client whose own host was starved was still refused.
 
 **Test.** `TestQuickCommitsOfLargeEnvelopesAreNoSaturation`.

@@ -20,6 +20,7 @@ So with CPU time to spare, the miss did not show, and idle proxies caused none. 
 
 **Second attempt.** After the parties began to [grant credits](../credits.md), I ran that scenario with faults of 12 s, and everything on 8 cores. At 6,000/s it had 794,355 requests, no miss and a worst window of 775 ms.
 At 12,000/s those cores were overloaded from the first second, with 414,235 misses and no violation, so that run shows nothing about separate machines. The test below had worst windows of 0.65 to 0.73 s on three cores, and 1.4 to 1.9 s on two, in three runs each.
+On separate machines, [three short runs](../fast-network.md#the-reference-network) with changing pairs had no miss, and worst windows of 1.1 to 2.0 s.
 The bug stays open until a whole evening has been repeated on separate machines.
 
 **Tests.** `TestEvening` checks the history. `TestSingleCallsUnderFaultsKeepPromisedLatency` is an expected failure that depends on timing. At its 1,000 calls a second, the bug shows only on a slow host: two cores gave 2,014 ms.

@@ -23,4 +23,6 @@ Status: open. Rank 2.
 The last run is a [starved cluster](starved-cluster.md). The next step would be to run consensus during the replay, which changes how a replica starts, for about 160 ms. I did not build it.
 The 6.0 s for other messages are their bytes: 230 for each at 12,000/s take 3.3 s on the link alone.
 
+[Nine later restarts](../fast-network.md#the-reference-network) on separate machines took 1.09 to 1.64 s.
+
 **Test.** `TestRestartedPairKeepsReturnBound` is an expected failure that depends on timing. At its 1,000 payouts/s, the bug shows only on a slow host.
