@@ -132,6 +132,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Model review of signing](review-signing.md)
 - [Model review of the rebuilt signing path](review-compact-signing.md)
 - [Model review of the vector arithmetic](review-arithmetic.md)
+- [Model review of the AVX2 arithmetic](review-avx2-arithmetic.md)
 - [Model review of the ported fault tests](review-fault-tests.md)
 - [Model review of the changed tests, the closed issues and the store's components](review-changed-tests.md)
 - [Model review of the rolling upgrade, the waits for fsync and the leader timeout](review-upgrade-and-fsyncs.md)
