@@ -133,3 +133,18 @@ Against a party that grants nothing, the new SDK assumes 8,192 credits and no sa
 - A call that newer ones overtake at the onset of a mild overload can still be admitted 1.2 s late. At 70,000/s on 32 cores that carry 60,000, the accepted calls of one 6 s run had a p99 of 1,974 ms, against 1,225 ms with `9c60989`.
 - One client's report of its round trip and link delay affects only its own grant. Its claim of response bytes also raises the party's measured throughput, and so the others' latency under overload.
 - Deferring the envelopes of a client that exceeds its grant has only unit tests. Each party defers on its own, and fetches what its peers acknowledge.
+
+## A fair share beside an earlier SDK
+
+After the change above, the new gateway still got only 0.34, 0.35 and 0.36 of the first overload in `TestReleaseGatewayKeepsFairShare`, whose limit is a third. It passed, but by chance.
+
+The earlier SDK starts with a window of 7,200 requests, on a cluster that signs 4,000 a second, and then keeps 0.6 s of its own throughput in flight. A client that follows its grant
+backs off from that queue, as a delay-based TCP does beside a loss-based one. The earlier SDK already matches 0.85 of the others' load, so the parties now do the same for the others.
+
+| Grant beside a client that states no demand | The new gateway's share, first overload | Second overload |
+|---|---|---|
+| unchanged | 0.34, 0.36 | 0.51, 0.44 |
+| at least 0.85 of that client's load | 0.42, 0.46 | 0.52, 0.49 |
+
+The cost is latency while such a client overloads the cluster. The p99 of the first overload rose from 1.7 to 1.8 s to 2.0 to 2.4 s for the new gateway, and from 2.5 s (one run) to 2.8 to 3.6 s for the earlier one.
+The matched load is at most 1.5 s of that client's deliveries, so a faulty submitter that only holds submissions open changes no grant.

@@ -64,7 +64,7 @@ func (c *Client) ComputeGrant(now time.Time, demand Demand) Grant {
 	c.linkDelay = max(demand.LinkDelay, time.Duration(float64(c.linkDelay)*computeDecay(now.Sub(c.pingedAt), linkDecayTime)))
 	c.demand, c.pingedAt = demand, now
 	w.divideCredits(now)
-	return Grant{Limit: c.computeLimit(now), EnvelopeGap: w.envelopeGap, IsSaturated: c.isSaturated(now)}
+	return Grant{Limit: max(c.computeLimit(now), w.matchedCost), EnvelopeGap: w.envelopeGap, IsSaturated: c.isSaturated(now)}
 }
 
 // computeLimit adds one envelope, which could otherwise take all of a small share.
