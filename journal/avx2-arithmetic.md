@@ -153,3 +153,18 @@ With AVX-512 on, in 1,000/s:
 | `7121ca8`, with `curve`, `frost` and `entropy` from before this work | | 39.7, 41.5, 38.4, 39.1, 36.1 |
 
 `7121ca8` is about 5% slower than the fourth version, and the last row shows that this work is not the cause. Replicas, signers and the SDK all take more time. The cause was not found.
+
+## On a processor that lacks AVX-512
+
+All figures above hide AVX-512 on a processor that has it. These are from a 32-core AMD EPYC machine on which `custody --version` reports none. They alternate `9c60989` with `c91a10b`, which
+also has the credits and every other change since the release, and no longer draws seeds from ChaCha20. The data directories were on tmpfs. No answer was wrong.
+
+| | `9c60989`, scalar | `c91a10b`, AVX2 |
+|---|---|---|
+| Goodput on 8 cores, with 80,000/s offered in calls of 20 | 20,978; 20,842; 22,646 | 33,245; 32,242; 35,134 |
+| p99 of its answered calls, ms | 936; 865; 790 | 1,014; 814; 1,024 |
+| CPU time for a signature at 12,000/s, 32 cores and 30 ms RTT, µs | 612; 587; 584 | 451; 465; 414 |
+| p99 at that load, ms | 139; 136; 136 | 132; 133; 132 |
+
+The ratio of the median goodputs is 1.58, against a goal of 1.7. With AVX-512, the same commits without the changes of this file had about 12% less goodput than the release, in five alternating
+rounds on a busy host, and about 5% less with them. Replicas, signers and the SDK each took about 15% more CPU time, which suggests smaller envelopes under the credits. The cause was not traced.
