@@ -85,7 +85,7 @@ The rule could delay the detection of an overload, so I alternated both builds o
 | links of 10 Mbit/s, 20,000/s | 1,055; 1,602; 1,142 | 1,300; 1,076; 1,201 |
 
 That showed no cost, but `TestReleaseGatewayKeepsFairShare` did. On two cores the new gateway got just under 0.33 of the first overload, which failed the test, and then 0.36. Without the rule it got 0.39, 0.37 and 0.35.
-My guess is that slow start overshoots a link of 10 Mbit/s. The final rule therefore applies only above about 10,000 credits a second, and smaller parties behave as before. Its first run had 0.34, beside a build; the test has little margin on two cores.
+My guess is that slow start overshoots a link of 10 Mbit/s. The final rule therefore applies only above about 10,000 credits a second, and smaller parties behave as before. With it, four runs passed with 0.34, 0.33, 0.38 and 0.34, the first two beside other work. That cluster signs about 4,000 a second, so the rule should not act there, but I did not confirm that with a trace. The test has little margin on two cores.
 
 The final rule had one run on separate machines. Three clients started without a miss, and with a p99 of at most 467 ms. The fourth was refused 73,420 times, while its host withheld 64 to 88% of its CPU time.
 
