@@ -131,8 +131,7 @@ func (c *Collector) AddHead(size uint64, root [32]byte) {
 func (c *Collector) Receive(peer protocol.PartyID, sized *wire.SizedCosignature) {
 	cosignature := sized.GetCosignature()
 	now := time.Now()
-	if cosignature.GetParty() != uint32(peer) || len(cosignature.Signature) != ed25519.SignatureSize ||
-		cosignature.Timestamp < uint64(now.Add(-maxAge).Unix()) || isInFuture(cosignature.Timestamp) {
+	if cosignature.GetParty() != uint32(peer) || len(cosignature.Signature) != ed25519.SignatureSize || !isCurrent(cosignature.Timestamp) {
 		return
 	}
 	c.mutex.Lock()
@@ -151,6 +150,12 @@ func isInFuture(timestamp uint64) bool {
 	return timestamp > uint64(time.Now().Add(maxClockLead).Unix())
 }
 
+// isCurrent reports whether a cosignature with timestamp may enter a checkpoint now. That is checked
+// again for a stored one, since the clock may have stepped: any five then include a correct clock's.
+func isCurrent(timestamp uint64) bool {
+	return timestamp >= uint64(time.Now().Add(-maxAge).Unix()) && !isInFuture(timestamp)
+}
+
 // isReplaceable reports whether a party's cosignature with timestamp replaces its stored one,
 // which may be nil. A stored one is in the future if the clock has been corrected since.
 func isReplaceable(stored *wire.Cosignature, timestamp uint64) bool {
@@ -158,12 +163,12 @@ func isReplaceable(stored *wire.Cosignature, timestamp uint64) bool {
 }
 
 // verifyIfUseful verifies one cosignature of each party on a head without a quorum, another if
-// that one is in the future, and refreshed ones on an idle checkpoint. It holds the mutex meanwhile, so that
+// that one is not current, and refreshed ones on an idle checkpoint. It holds the mutex meanwhile, so that
 // a sixth and seventh cosignature find the quorum complete.
 func (c *Collector) verifyIfUseful(target *head, cosignature *wire.Cosignature, now time.Time) {
 	verifiedAt := &target.verifiedAt[cosignature.Party]
 	stored := target.cosignatures[cosignature.Party]
-	isUseful := verifiedAt.IsZero() || isInFuture(stored.GetTimestamp())
+	isUseful := verifiedAt.IsZero() || stored != nil && !isCurrent(stored.Timestamp)
 	if target.checkpoint != nil {
 		isUseful = target.checkpoint == c.cosigned && now.Sub(target.createdAt) >= idleAge
 	}
@@ -202,7 +207,7 @@ func (c *Collector) findHead(size uint64) (index int, isExact bool) {
 func (c *Collector) addValid(target *head, cosignature *wire.Cosignature) {
 	target.cosignatures[cosignature.Party] = cosignature
 	cosignatures := slices.DeleteFunc(slices.Clone(target.cosignatures[:]), func(other *wire.Cosignature) bool {
-		return other == nil || isInFuture(other.Timestamp)
+		return other == nil || !isCurrent(other.Timestamp)
 	})
 	if len(cosignatures) < protocol.Quorum {
 		return

@@ -278,6 +278,36 @@ func TestCosignaturesFromBeforeAClockCorrectionAreReplaced(t *testing.T) {
 	})
 }
 
+func TestCosignatureFromASlowClockEntersNoCheckpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		collector, _ := newTestCollector(t)
+		cosignHead(collector, 5)
+		// This party's clock was an hour behind when it cosigned.
+		collector.heads[0].cosignatures[1] = signHead(1, 5, getRoot(5), time.Now().Add(-time.Hour)).Cosignature
+		receiveFrom(collector, 5, 2, 3, 4, 5)
+		expectCosignedSize(t, collector, 0)
+		receiveFrom(collector, 5, 6)
+		expectCosignedSize(t, collector, 5)
+		if cosigned, _ := collector.GetCosigned(); cosigned.Cosignatures[0].Party != 2 {
+			t.Errorf("the checkpoint starts with the cosignature of party %d, expected 2", cosigned.Cosignatures[0].Party)
+		}
+	})
+}
+
+// A party whose clock steps ahead by an hour is in the same state as one that has waited for an hour.
+func TestOldCosignaturesAreReplacedBeforeTheyFormAQuorum(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		collector, _ := newTestCollector(t)
+		collector.AddHead(5, getRoot(5))
+		receiveFrom(collector, 5, 2, 3, 4, 5)
+		time.Sleep(time.Hour)
+		collector.Cosign(5)
+		expectCosignedSize(t, collector, 0)
+		receiveFrom(collector, 5, 2, 3, 4, 5)
+		expectCosignedSize(t, collector, 5)
+	})
+}
+
 func TestLargerTreeGetsNoEarlierTimeAfterAClockStep(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for step, expectedLead := range map[time.Duration]time.Duration{2 * time.Second: 2 * time.Second, time.Hour: 0} {
