@@ -41,8 +41,10 @@ type benchCommand struct {
 	Duration    time.Duration `help:"Length of the schedule." default:"10s"`
 	Batch       int           `help:"Requests per call." default:"1"`
 	Keys        int           `help:"Use at most this many keys, with Zipf-distributed traffic; 1 gives one hot key." default:"2000"`
+	DerivedKeys int           `help:"Use the keys merchant-0 to merchant-<COUNT-1> of 'custody dev --derived-keys' instead, with the same distribution." placeholder:"COUNT"`
 	MessageSize int           `help:"Mean of the log-normal message sizes, in bytes." default:"300"`
 	Payouts     bool          `help:"Send payout messages of about 250 bytes instead of random bytes."`
+	Private     bool          `help:"Send private payouts. Through a gateway they go to /v1/payouts, unless --frames is set."`
 	UUIDs       bool          `name:"uuids" help:"Use random UUIDs as request IDs and, with --payouts, varied names, IBANs and references."`
 	Timeout     time.Duration `help:"End an attempt after this time, and repeat each call that has no definitive answer." placeholder:"DURATION"`
 	RetryDelay  time.Duration `help:"With --timeout, the time between two attempts, unless Retry-After is longer." default:"1s"`
@@ -91,14 +93,25 @@ func (c *benchCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	options.Verifier = logclient.NewFollowingVerifier(ctx, policy)
-	if options.KeyIDs, err = loadgen.ListKeyIDs(ctx, policy, c.Keys); err != nil {
+	if c.DerivedKeys != 0 {
+		options.KeyPrefix, options.KeyCount = devnet.NamespacePrefix, c.DerivedKeys
+	} else if options.KeyIDs, err = loadgen.ListKeyIDs(ctx, policy, c.Keys); err != nil {
 		return err
+	}
+	if c.Private {
+		options.PrivateFraction = 1
 	}
 
 	if c.Via == "gateway" {
 		target := gatewayclient.New(c.getGatewayURL(configuration), configuration.Token)
 		defer target.Close()
 		options.Target = target
+		if c.Private && !c.Frames {
+			if len(configuration.BlindingSecrets) == 0 {
+				return fmt.Errorf("--private needs the gateway's blinding secret to check its receipts, but %s has none", c.Config)
+			}
+			options.PayoutTarget, options.BlindingSecret = target, &configuration.BlindingSecrets[0]
+		}
 		if err := loadgen.CheckTarget(ctx, target); err != nil {
 			return err
 		}

@@ -27,6 +27,9 @@ const (
 // SubmitterID is the submitter of the network's gateway. It may use every key.
 const SubmitterID = "gateway"
 
+// NamespacePrefix starts the IDs of the network's derived keys.
+const NamespacePrefix = "merchant-"
+
 // Options configure Start. Only Directory is required.
 type Options struct {
 	Directory string

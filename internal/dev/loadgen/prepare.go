@@ -21,7 +21,7 @@ func CheckTarget(ctx context.Context, target Target) error {
 	return nil
 }
 
-// ListKeyIDs returns the IDs of the first maxCount keys that are not frozen. One party's word suffices,
+// ListKeyIDs returns the IDs of those of the first maxCount keys that are not frozen. One party's word suffices,
 // since the requests of a wrong key are refused. Hundreds of generators can so start together.
 func ListKeyIDs(ctx context.Context, policy *receipt.Policy, maxCount int) (keyIDs []string, err error) {
 	log, err := logclient.New(policy, logclient.Options{RateLimitTimeout: time.Minute})
@@ -29,12 +29,12 @@ func ListKeyIDs(ctx context.Context, policy *receipt.Policy, maxCount int) (keyI
 		return nil, err
 	}
 	defer log.Close()
-	keys, err := log.ListUnverifiedKeys(ctx)
+	keys, err := log.ListUnverifiedKeys(ctx, maxCount)
 	if err != nil {
 		return nil, fmt.Errorf("list keys: %w", err)
 	}
 	for _, key := range keys {
-		if !key.Frozen && len(keyIDs) < maxCount {
+		if !key.Frozen {
 			keyIDs = append(keyIDs, key.KeyID)
 		}
 	}

@@ -3,12 +3,14 @@
 package loadgen
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/gateway/gatewayclient"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/receipt"
@@ -51,21 +54,36 @@ type AsyncTarget interface {
 	StartSigning(request client.Request, timeout time.Duration, finish func(*receipt.Receipt, error))
 }
 
+// PayoutTarget is a *gatewayclient.Client.
+type PayoutTarget interface {
+	SignPayouts(ctx context.Context, records []client.Request) ([]client.Result, error)
+}
+
 // Options describes a run.
 type Options struct {
 	Target Target
 	// AsyncTarget, if set, takes the calls of Target.Sign.
 	AsyncTarget AsyncTarget
+	// PayoutTarget, if set, takes the calls of Target.Sign and Target.SignBatch. It needs a
+	// PrivateFraction of 1, and the gateway's BlindingSecret.
+	PayoutTarget PayoutTarget
 	// Rate is in requests per second.
 	Rate     float64
 	Duration time.Duration
 	// BatchSize is the number of requests in a call. With 1, calls use Sign.
 	BatchSize int
 	// KeyIDs get Zipf-distributed traffic, the first one the most.
-	KeyIDs          []string
+	KeyIDs []string
+	// KeyCount, if set, replaces KeyIDs by KeyPrefix followed by the numbers from 0 to KeyCount-1.
+	KeyCount        int
+	KeyPrefix       string
 	MeanMessageSize int
 	// SendsPayouts replaces the random messages with payouts in euros.
 	SendsPayouts bool
+	// PrivateFraction of the fresh requests are private payouts instead.
+	PrivateFraction float64
+	// BlindingSecret is that of the private payouts. By default it is a constant.
+	BlindingSecret *config.BlindingSecret
 	// UsesUUIDs makes request IDs random UUIDs, and gives payouts varied names, IBANs and a UUID in the reference.
 	UsesUUIDs bool
 	// CallTimeout, if set, ends an attempt. The call is then repeated RetryDelay after
@@ -112,16 +130,28 @@ func (o *Options) validateFields() error {
 		return fmt.Errorf("rate is %g and duration is %s, expected positive values", o.Rate, o.Duration)
 	case o.BatchSize < 1 || o.BatchSize > client.MaxBatchSize:
 		return fmt.Errorf("batch size is %d, expected 1 to %d", o.BatchSize, client.MaxBatchSize)
-	case len(o.KeyIDs) == 0:
+	case o.countKeys() <= 0:
 		return errors.New("there is no key to sign with")
 	case o.MeanMessageSize < 1 && !o.SendsPayouts || o.MeanMessageSize > client.MaxMessageSize:
 		return fmt.Errorf("mean message size is %d, expected 1 to %d", o.MeanMessageSize, client.MaxMessageSize)
 	case !(o.RetryFraction >= 0 && o.ConflictFraction >= 0 && o.RetryFraction+o.ConflictFraction <= 1):
 		return fmt.Errorf("retry fraction is %g and conflict fraction is %g, expected a sum of 0 to 1", o.RetryFraction, o.ConflictFraction)
+	case !(o.PrivateFraction >= 0 && o.PrivateFraction <= 1) || o.PayoutTarget != nil && o.PrivateFraction != 1:
+		return fmt.Errorf("private fraction is %g, expected 0 to 1, and 1 with a payout target", o.PrivateFraction)
 	case o.VerifyFraction > 0 && o.Verifier == nil:
 		return fmt.Errorf("verify fraction is %g, but there is no verifier", o.VerifyFraction)
 	}
 	return nil
+}
+
+func (o *Options) countKeys() int { return cmp.Or(o.KeyCount, len(o.KeyIDs)) }
+
+// getKeyID returns the key that has the given rank in the distribution of the traffic.
+func (o *Options) getKeyID(rank uint64) string {
+	if o.KeyCount == 0 {
+		return o.KeyIDs[rank]
+	}
+	return o.KeyPrefix + strconv.FormatUint(rank, 10)
 }
 
 type run struct {
@@ -150,6 +180,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if err := options.validateFields(); err != nil {
 		return nil, err
 	}
+	options.BlindingSecret = cmp.Or(options.BlindingSecret, &config.BlindingSecret{ID: "10ad10ad", Key: []byte("load generator")})
 	startedAt := time.Now()
 	r := &run{
 		options: &options, checker: newChecker(options.Verifier), recorder: newRecorder(startedAt),
@@ -181,7 +212,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	stopCosts()
 
 	report := r.recorder.buildReport(time.Now(), r.getOffset(r.sentCount.Load()))
-	report.OfferedRate, report.BatchSize, report.KeyCount = options.Rate, options.BatchSize, len(options.KeyIDs)
+	report.OfferedRate, report.BatchSize, report.KeyCount = options.Rate, options.BatchSize, options.countKeys()
 	report.VerifiedCount, report.RepeatedCallCount = r.checker.verifiedCount.Load(), r.repeatedCallCount.Load()
 	report.Costs = <-costs
 	return report, nil
@@ -278,7 +309,7 @@ func (r *run) finishCall(call plannedCall, results []client.Result, err error) {
 		}
 		outcome.Violation = r.checker.checkResult(&planned[i], outcome.Result)
 		if outcome.Kind == KindFresh && !outcome.IsMiss() && r.options.RetryFraction+r.options.ConflictFraction > 0 {
-			call.workload.recordAcknowledged(outcome.Request, outcome.Result.Receipt.Proof.Index)
+			call.workload.recordAcknowledged(planned[i], outcome.Result.Receipt.Proof.Index)
 		}
 		if r.options.OnResult != nil {
 			r.options.OnResult(*outcome)
@@ -323,13 +354,19 @@ func (r *run) callTarget(ctx context.Context, planned []plannedRequest) ([]clien
 		signed, err := r.options.Target.GetReceipt(ctx, planned[0].RequestID)
 		return []client.Result{{Receipt: signed}}, err
 	}
-	if r.options.BatchSize == 1 {
+	if r.options.BatchSize == 1 && r.options.PayoutTarget == nil {
 		signed, err := r.options.Target.Sign(ctx, planned[0].Request)
 		return []client.Result{{Receipt: signed}}, err
 	}
 	requests := make([]client.Request, len(planned))
 	for i := range planned {
 		requests[i] = planned[i].Request
+	}
+	if r.options.PayoutTarget != nil {
+		for i := range planned {
+			requests[i].Message = planned[i].record
+		}
+		return r.options.PayoutTarget.SignPayouts(ctx, requests)
 	}
 	return r.options.Target.SignBatch(ctx, requests)
 }

@@ -42,6 +42,9 @@ type plannedRequest struct {
 	index uint64
 	// isSampled selects the receipt for independent verification.
 	isSampled bool
+	isPrivate bool
+	// record is that of a private payout, if there is an Options.PayoutTarget.
+	record []byte
 }
 
 // workload generates requests on one goroutine.
@@ -72,7 +75,7 @@ func newWorkload(options *Options, shardIndex int) *workload {
 		source:      source,
 		freshSource: rand.NewChaCha8(freshSeed),
 		random:      random,
-		zipf:        rand.NewZipf(random, zipfExponent, 1, uint64(len(options.KeyIDs)-1)),
+		zipf:        rand.NewZipf(random, zipfExponent, 1, uint64(options.countKeys()-1)),
 		// The IDs do not depend on the seed, so that they are fresh in every run.
 		runID: cryptorand.Text()[:runIDSize] + "-",
 	}
@@ -86,11 +89,12 @@ func (w *workload) generateRequest() plannedRequest {
 	}
 	switch {
 	case !found:
-		planned = plannedRequest{Request: w.generateFreshRequest()}
+		planned = w.generateFreshRequest()
 	case draw < w.options.RetryFraction:
 		planned.kind = KindRetry
-	case w.options.SendsPayouts:
-		planned.kind, planned.Message = KindConflict, w.generatePayout(planned.Request)
+	case w.options.SendsPayouts || planned.isPrivate:
+		planned.kind = KindConflict
+		w.setPayout(&planned)
 	default:
 		planned.kind, planned.Message = KindConflict, bytes.Clone(planned.Message)
 		planned.Message[0] ^= 1
@@ -99,14 +103,16 @@ func (w *workload) generateRequest() plannedRequest {
 	return planned
 }
 
-func (w *workload) generateFreshRequest() client.Request {
+func (w *workload) generateFreshRequest() (request plannedRequest) {
 	w.sequence++
-	request := client.Request{RequestID: w.runID + strconv.FormatInt(w.sequence, 36), KeyID: w.options.KeyIDs[w.zipf.Uint64()]}
+	request.RequestID, request.KeyID = w.runID+strconv.FormatInt(w.sequence, 36), w.options.getKeyID(w.zipf.Uint64())
+	// The private payouts are evenly spaced, and so take no value from the seeded source.
+	request.isPrivate = int64(float64(w.sequence)*w.options.PrivateFraction) > int64(float64(w.sequence-1)*w.options.PrivateFraction)
 	if w.options.UsesUUIDs {
 		request.RequestID = w.generateUUID()
 	}
-	if w.options.SendsPayouts {
-		request.Message = w.generatePayout(request)
+	if w.options.SendsPayouts || request.isPrivate {
+		w.setPayout(&request)
 		return request
 	}
 	factor := math.Exp(messageSizeSigma*w.random.NormFloat64() - messageSizeSigma*messageSizeSigma/2)
@@ -125,9 +131,10 @@ func (w *workload) selectAcknowledged() (plannedRequest, bool) {
 }
 
 // recordAcknowledged offers a request for retries and conflicts. Any goroutine may call it.
-func (w *workload) recordAcknowledged(request client.Request, index uint64) {
+func (w *workload) recordAcknowledged(request plannedRequest, index uint64) {
+	request.index = index
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.acknowledged[w.acknowledgedCount%historySize] = plannedRequest{Request: request, index: index}
+	w.acknowledged[w.acknowledgedCount%historySize] = request
 	w.acknowledgedCount++
 }

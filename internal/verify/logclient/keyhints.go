@@ -5,11 +5,11 @@ import (
 	"math"
 )
 
-// ListUnverifiedKeys returns the keys that one party lists, in activation order. It is for
+// ListUnverifiedKeys returns the first maxCount keys that one party lists, in activation order. It is for
 // a caller that a wrong list cannot harm, and costs the parties less than a seventh of ListKeys.
-func (c *Client) ListUnverifiedKeys(ctx context.Context) ([]ListedKey, error) {
+func (c *Client) ListUnverifiedKeys(ctx context.Context, maxCount int) ([]ListedKey, error) {
 	// A party that paces its responses is slow without being faulty, and a hedge would add to the load.
 	return fetchFromAny(ctx, c, Sources{HedgeDelay: c.timeout}, func(ctx context.Context, source *party) ([]ListedKey, error) {
-		return c.fetchKeyList(ctx, source, math.MaxUint64)
+		return c.fetchKeyList(ctx, source, math.MaxUint64, maxCount)
 	})
 }

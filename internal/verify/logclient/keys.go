@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net/url"
 	"slices"
 	"strings"
@@ -88,7 +89,7 @@ type ListedKey struct {
 // least three parties say, of which one is honest.
 func (c *Client) ListKeys(ctx context.Context, checkpoint receipt.Checkpoint) ([]ListedKey, error) {
 	answers := fetchFromAll(ctx, c, func(ctx context.Context, source *party) ([]ListedKey, error) {
-		return c.fetchKeyList(ctx, source, checkpoint.Size)
+		return c.fetchKeyList(ctx, source, checkpoint.Size, math.MaxInt)
 	})
 	keys, err := selectList(c.policy, "key", answers, isSameKey)
 	if err != nil {
@@ -116,11 +117,11 @@ func (c *Client) ListKeys(ctx context.Context, checkpoint receipt.Checkpoint) ([
 	return keys, nil
 }
 
-// fetchKeyList returns one party's unverified keys below the tree size.
-func (c *Client) fetchKeyList(ctx context.Context, source *party, size uint64) ([]ListedKey, error) {
+// fetchKeyList returns up to maxCount of one party's unverified keys below the tree size.
+func (c *Client) fetchKeyList(ctx context.Context, source *party, size uint64, maxCount int) ([]ListedKey, error) {
 	var keys []ListedKey
 	for range maxKeyPageCount {
-		body, err := c.fetchPath(ctx, source, fmt.Sprintf("/keys?offset=%d&limit=%d", len(keys), keysPerPage), maxKeyPageSize)
+		body, err := c.fetchPath(ctx, source, fmt.Sprintf("/keys?offset=%d&limit=%d", len(keys), min(keysPerPage, maxCount-len(keys))), maxKeyPageSize)
 		if err != nil {
 			return nil, err
 		}
@@ -132,7 +133,7 @@ func (c *Client) fetchKeyList(ctx context.Context, source *party, size uint64) (
 			return append(keys, page.Keys[:end]...), nil
 		}
 		keys = append(keys, page.Keys...)
-		if len(page.Keys) != keysPerPage {
+		if len(page.Keys) != keysPerPage || len(keys) >= maxCount {
 			return keys, nil
 		}
 	}
