@@ -24,6 +24,8 @@ const (
 	// TypeRules holds the block version (1) whose rules apply to all later entries.
 	// A log has none before version 3.
 	TypeRules = 9
+	// TypeRoot holds the root key of a namespace.
+	TypeRoot = 10
 	// The types from TypeFirstCeremony to TypeLastCeremony record key ceremonies.
 	TypeFirstCeremony = 32
 	TypeLastCeremony  = 63
@@ -112,7 +114,7 @@ type ActivationEntry struct {
 	TimestampMS uint64
 	PublicKey   [32]byte
 	KeyID       []byte
-	// Extension is the rest of the entry, which refers to the key ceremony.
+	// Extension is the rest of the entry. Only a derived key has one; see Derivation.
 	Extension []byte
 }
 

@@ -52,13 +52,18 @@ const (
 	KindLookups EnvelopeKind = 5
 	// KindAllowances reads the spending limits for one key, and logs nothing.
 	KindAllowances EnvelopeKind = 6
+	// KindKeys logs the activation of each derived key that does not exist yet.
+	KindKeys EnvelopeKind = 7
 )
 
 // HasSubmitter reports whether a submitter signs envelopes of this kind. The
 // bodies of the others carry their own signatures and replay protection.
 func (k EnvelopeKind) HasSubmitter() bool {
-	return k == KindRequests || k == KindCancellations || k == KindLookups || k == KindAllowances
+	return k == KindRequests || k == KindCancellations || k == KindLookups || k == KindAllowances || k == KindKeys
 }
+
+// HasRequestIDs is false for the kinds of a submitter whose requests have only a key ID.
+func (k EnvelopeKind) HasRequestIDs() bool { return k != KindAllowances && k != KindKeys }
 
 func (k EnvelopeKind) getMaxRequests() int {
 	if k == KindAllowances {
@@ -131,7 +136,7 @@ func parseFields(data, receivedFrame []byte) (*Envelope, error) {
 	}
 	content := data
 	switch envelope.Kind {
-	case KindRequests, KindCancellations, KindLookups, KindAllowances:
+	case KindRequests, KindCancellations, KindLookups, KindAllowances, KindKeys:
 		if len(envelope.Body) <= ed25519.SignatureSize {
 			return nil, errors.New("envelope is too short for a signature")
 		}
@@ -170,7 +175,7 @@ func (e *Envelope) parseRequests(content []byte) error {
 			return fmt.Errorf("envelope has more than %d requests", len(e.Requests))
 		}
 		var id, keyID, opening cryptobyte.String
-		if (e.Kind != KindAllowances && !input.ReadUint8LengthPrefixed(&id)) ||
+		if (e.Kind.HasRequestIDs() && !input.ReadUint8LengthPrefixed(&id)) ||
 			(e.Kind != KindLookups && !input.ReadUint8LengthPrefixed(&keyID)) ||
 			(e.Kind == KindRequests && !input.ReadUint16LengthPrefixed(&opening)) {
 			return fmt.Errorf("request %d is truncated", len(e.Requests))
@@ -204,7 +209,7 @@ func (e *Envelope) GetRetainedSize() int {
 // GetMinRulesVersion returns the block version that must be active before a replica accepts the
 // envelope, or 0. Until then a party can go back to a program that cannot read it.
 func (e *Envelope) GetMinRulesVersion() uint8 {
-	if e.Bytes[0] == privateEnvelopeVersion {
+	if e.Bytes[0] == privateEnvelopeVersion || e.Kind == KindKeys {
 		return BlockVersion5
 	}
 	return 0

@@ -48,7 +48,7 @@ func (b *EnvelopeBuilder) AddRequest(requestID, keyID string, message []byte) bo
 	if b.requestCount == b.kind.getMaxRequests() || len(b.data)+size+ed25519.SignatureSize > MaxEnvelopeSize {
 		return false
 	}
-	if b.kind != KindAllowances {
+	if b.kind.HasRequestIDs() {
 		b.data = appendID(b.data, requestID)
 	}
 	if b.kind != KindLookups {

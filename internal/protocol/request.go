@@ -47,7 +47,7 @@ func ValidateName[T string | []byte](field string, name T) error {
 
 // Request is one request of a parsed envelope. Its slices alias the envelope's
 // bytes. A cancellation has no Opening, a lookup has only ID, and a query of
-// allowances has only KeyID.
+// allowances or the creation of a key has only KeyID.
 type Request struct {
 	ID    []byte
 	KeyID []byte
@@ -61,7 +61,7 @@ type Request struct {
 func (r *Request) GetMessage() []byte { return r.Opening[SaltSize:] }
 
 func (r *Request) validateFields(kind EnvelopeKind) error {
-	if kind == KindAllowances {
+	if !kind.HasRequestIDs() {
 		return ValidateName("key_id", r.KeyID)
 	}
 	if err := ValidateRequestID(r.ID); err != nil || kind == KindLookups {

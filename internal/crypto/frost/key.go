@@ -18,6 +18,7 @@ import (
 	"filippo.io/edwards25519"
 
 	"github.com/purlane/custody/internal/crypto/curve"
+	"github.com/purlane/custody/internal/crypto/derive"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -34,8 +35,12 @@ const (
 type GroupKey struct {
 	PublicKey [32]byte
 	// Commitments holds one compressed witness for each coefficient of the
-	// sharing polynomial, the constant term first.
+	// sharing polynomial, the constant term first. A derived key has those of its root.
 	Commitments []byte
+
+	// root is nil unless the key is derived.
+	root  *derive.Root
+	tweak edwards25519.Scalar
 }
 
 // KeyShare is one party's part of a threshold key. It holds no pointer, so it
@@ -77,6 +82,9 @@ func (k *GroupKey) decodeCommitments() ([]edwards25519.Point, error) {
 		if err := curve.DecodeCompressedWitness(&commitments[i], k.Commitments[i*curve.CompressedSize:][:curve.CompressedSize]); err != nil {
 			return nil, fmt.Errorf("key %x, commitment %d: %w", k.PublicKey, i, err)
 		}
+	}
+	if k.root != nil {
+		commitments[0].Add(&commitments[0], new(edwards25519.Point).ScalarBaseMult(&k.tweak))
 	}
 	return commitments, nil
 }

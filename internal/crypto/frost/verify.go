@@ -30,10 +30,15 @@ func NewVerifier() *Verifier {
 
 // PrepareKey does the subgroup check of key ahead of its first signature.
 func (v *Verifier) PrepareKey(key *GroupKey) {
-	_, _ = v.decodePublicKey(&key.PublicKey) // Aggregate reports an invalid key.
+	_, _ = v.decodePublicKey(key) // Aggregate reports an invalid key.
 }
 
-func (v *Verifier) decodePublicKey(encoding *[32]byte) (*curve.Point, error) {
+// decodePublicKey returns the root of a derived key.
+func (v *Verifier) decodePublicKey(key *GroupKey) (*curve.Point, error) {
+	if key.root != nil {
+		return key.root.GetPoint(), nil
+	}
+	encoding := &key.PublicKey
 	if publicKey, found := v.publicKeys.Peek(*encoding); found {
 		return publicKey, nil
 	}
@@ -64,11 +69,16 @@ func (v *Verifier) verifyResponses(s *Session, responses []edwards25519.Scalar) 
 	}
 	equations := curve.NewBatch()
 	for i, item := range s.items {
-		publicKey, err := v.decodePublicKey(&item.Key.PublicKey)
+		publicKey, err := v.decodePublicKey(item.Key)
 		if err != nil {
 			return false, err
 		}
-		weight, keyScalar := equations.AddPublicEquation(&responses[i]), terms.scalars[publicKey]
+		response := responses[i]
+		if item.Key.root != nil {
+			// z·G = R + c·(Y + t·G) is (z − c·t)·G = R + c·Y, so all keys of a root share a term.
+			response.Subtract(&responses[i], response.Multiply(&s.transcripts[i].challenge, &item.Key.tweak))
+		}
+		weight, keyScalar := equations.AddPublicEquation(&response), terms.scalars[publicKey]
 		equations.AddTerm(&weight, &s.groupCommitments[i])
 		terms.scalars[publicKey] = *keyScalar.MultiplyAdd(&weight, &s.transcripts[i].challenge, &keyScalar)
 	}

@@ -909,8 +909,10 @@ type KeyQuery struct {
 	KeyIds []string               `protobuf:"bytes,1,rep,name=key_ids,json=keyIds,proto3" json:"key_ids,omitempty"`
 	// Whether the answer has granted_key_ids.
 	ListsGrantedKeys bool `protobuf:"varint,2,opt,name=lists_granted_keys,json=listsGrantedKeys,proto3" json:"lists_granted_keys,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Whether the client derives keys itself. It may then also ask for PREFIX*.
+	AcceptsNamespaces bool `protobuf:"varint,3,opt,name=accepts_namespaces,json=acceptsNamespaces,proto3" json:"accepts_namespaces,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *KeyQuery) Reset() {
@@ -957,11 +959,22 @@ func (x *KeyQuery) GetListsGrantedKeys() bool {
 	return false
 }
 
+func (x *KeyQuery) GetAcceptsNamespaces() bool {
+	if x != nil {
+		return x.AcceptsNamespaces
+	}
+	return false
+}
+
 type KeyList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Keys  []*Key                 `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// The submitter's keys among the first 2,048 that were activated: a hint of what to ask for.
+	// With accepts_namespaces, PREFIX* of each granted namespace that has its root comes first.
 	GrantedKeyIds []string `protobuf:"bytes,2,rep,name=granted_key_ids,json=grantedKeyIds,proto3" json:"granted_key_ids,omitempty"`
+	// With accepts_namespaces: once, the root of each namespace in which a queried ID lies, whether
+	// or not that key exists or is granted. Its key_id is PREFIX*, and keys omits the queried ID.
+	Namespaces    []*Key `protobuf:"bytes,3,rep,name=namespaces,proto3" json:"namespaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1006,6 +1019,13 @@ func (x *KeyList) GetKeys() []*Key {
 func (x *KeyList) GetGrantedKeyIds() []string {
 	if x != nil {
 		return x.GrantedKeyIds
+	}
+	return nil
+}
+
+func (x *KeyList) GetNamespaces() []*Key {
+	if x != nil {
+		return x.Namespaces
 	}
 	return nil
 }
@@ -1147,13 +1167,17 @@ const file_client_proto_rawDesc = "" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vREASON_BUSY\x10\x01\x12\x16\n" +
 	"\x12REASON_UNAVAILABLE\x10\x02\x12\x17\n" +
-	"\x13REASON_NOT_ADMITTED\x10\x03\"Q\n" +
+	"\x13REASON_NOT_ADMITTED\x10\x03\"\x80\x01\n" +
 	"\bKeyQuery\x12\x17\n" +
 	"\akey_ids\x18\x01 \x03(\tR\x06keyIds\x12,\n" +
-	"\x12lists_granted_keys\x18\x02 \x01(\bR\x10listsGrantedKeys\"V\n" +
+	"\x12lists_granted_keys\x18\x02 \x01(\bR\x10listsGrantedKeys\x12-\n" +
+	"\x12accepts_namespaces\x18\x03 \x01(\bR\x11acceptsNamespaces\"\x87\x01\n" +
 	"\aKeyList\x12#\n" +
 	"\x04keys\x18\x01 \x03(\v2\x0f.custody.v1.KeyR\x04keys\x12&\n" +
-	"\x0fgranted_key_ids\x18\x02 \x03(\tR\rgrantedKeyIds\"w\n" +
+	"\x0fgranted_key_ids\x18\x02 \x03(\tR\rgrantedKeyIds\x12/\n" +
+	"\n" +
+	"namespaces\x18\x03 \x03(\v2\x0f.custody.v1.KeyR\n" +
+	"namespaces\"w\n" +
 	"\x03Key\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x1d\n" +
 	"\n" +
@@ -1212,11 +1236,12 @@ var file_client_proto_depIdxs = []int32{
 	17, // 13: custody.v1.Outcome.refusals:type_name -> custody.v1.Refusal
 	0,  // 14: custody.v1.Failure.reason:type_name -> custody.v1.Failure.Reason
 	12, // 15: custody.v1.KeyList.keys:type_name -> custody.v1.Key
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	12, // 16: custody.v1.KeyList.namespaces:type_name -> custody.v1.Key
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }

@@ -1,0 +1,80 @@
+// Package derive computes the public keys of a namespace from its root key.
+//
+// The key with the ID id under the root Y is Y + t·G, where the tweak t is
+// SHA-512("custody/derived-key/v1" ‖ cluster ID ‖ Y ‖ length of id (1) ‖ id) modulo the group
+// order. Every input is public, so nothing here takes constant time.
+// docs/design/derived-keys.md has the security argument.
+package derive
+
+import (
+	"fmt"
+	"slices"
+
+	"filippo.io/edwards25519"
+
+	"github.com/purlane/custody/internal/crypto/curve"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+const (
+	tweakContext = "custody/derived-key/v1"
+	// groupSize is the number of keys that share one field inversion.
+	groupSize = 128
+)
+
+// Root is the root key of one namespace. It is immutable.
+type Root struct {
+	PublicKey [32]byte
+	point     curve.Point
+	// hashPrefix is the part of a tweak's input that precedes the key ID.
+	hashPrefix []byte
+}
+
+// NewRoot fails unless publicKey is the canonical encoding of a point of prime order.
+func NewRoot(clusterID protocol.Digest, publicKey [32]byte) (*Root, error) {
+	element, err := curve.DecodeElement(publicKey[:])
+	if err != nil {
+		return nil, fmt.Errorf("root key %x: %w", publicKey, err)
+	}
+	return &Root{publicKey, *curve.NewPoint(element), slices.Concat([]byte(tweakContext), clusterID[:], publicKey[:])}, nil
+}
+
+// GetPoint returns the root key, which the caller must not modify.
+func (r *Root) GetPoint() *curve.Point { return &r.point }
+
+// Key is one derived key. The caller sets Root and ID, which is a valid key ID.
+type Key struct {
+	Root      *Root
+	ID        []byte
+	Tweak     edwards25519.Scalar
+	PublicKey [32]byte
+}
+
+// ComputeKeys sets Tweak and PublicKey of each key. Keys of any roots share vector lanes
+// and field inversions, so one call for many keys is several times as fast as a call for each.
+func ComputeKeys(keys []Key) {
+	var tweaks [groupSize]edwards25519.Scalar
+	var points [groupSize]curve.Point
+	var encodings [groupSize]curve.Affine
+	for group := range slices.Chunk(keys, groupSize) {
+		curve.HashToScalars(tweaks[:len(group)], func(buffer []byte, i int) []byte {
+			buffer = append(buffer, group[i].Root.hashPrefix...)
+			return append(append(buffer, byte(len(group[i].ID))), group[i].ID...)
+		})
+		for i := range group {
+			points[i] = group[i].Root.point
+		}
+		curve.AddGeneratorMultiples(points[:len(group)], tweaks[:len(group)])
+		curve.EncodePoints(encodings[:len(group)], points[:len(group)])
+		for i := range group {
+			group[i].Tweak, group[i].PublicKey = tweaks[i], encodings[i].Compress()
+		}
+	}
+}
+
+// ComputeKey is ComputeKeys for one key.
+func (r *Root) ComputeKey(keyID []byte) Key {
+	keys := []Key{{Root: r, ID: keyID}}
+	ComputeKeys(keys)
+	return keys[0]
+}

@@ -1,0 +1,65 @@
+package derive_test
+
+import (
+	"crypto/sha512"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"filippo.io/edwards25519"
+
+	"github.com/purlane/custody/internal/crypto/curve"
+	"github.com/purlane/custody/internal/crypto/derive"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/assert"
+)
+
+func newRoot(clusterID protocol.Digest, secret uint8) *derive.Root {
+	publicKey := new(edwards25519.Point).ScalarBaseMult(curve.NewSmallScalar(secret)).Bytes()
+	return assert.RequireValue(derive.NewRoot(clusterID, [32]byte(publicKey)))
+}
+
+func TestKeysMatchThePlainFormula(t *testing.T) {
+	clusterID := protocol.Digest{1, 2, 3}
+	roots := []*derive.Root{newRoot(clusterID, 5), newRoot(clusterID, 6)}
+	for _, keyCount := range []int{1, 7, 8, 9, 128, 300} {
+		keys := make([]derive.Key, keyCount)
+		for i := range keys {
+			keys[i] = derive.Key{Root: roots[i%2], ID: fmt.Appendf(nil, "m%s%d", strings.Repeat("-", i%60), i)}
+		}
+		derive.ComputeKeys(keys)
+		for _, key := range keys {
+			digest := sha512.Sum512(slices.Concat([]byte("custody/derived-key/v1"), clusterID[:], key.Root.PublicKey[:], []byte{byte(len(key.ID))}, key.ID))
+			tweak := assert.RequireValue(new(edwards25519.Scalar).SetUniformBytes(digest[:]))
+			expected := assert.RequireValue(new(edwards25519.Point).SetBytes(key.Root.PublicKey[:]))
+			expected.Add(expected, new(edwards25519.Point).ScalarBaseMult(tweak))
+			if key.Tweak.Equal(tweak) != 1 || key.PublicKey != [32]byte(expected.Bytes()) {
+				t.Fatalf("key %s of %d has public key %x, expected %x", key.ID, keyCount, key.PublicKey, expected.Bytes())
+			}
+		}
+	}
+}
+
+func TestRootNeedsPrimeOrder(t *testing.T) {
+	for _, publicKey := range [][32]byte{{}, {1}, {2}} {
+		if _, err := derive.NewRoot(protocol.Digest{}, publicKey); err == nil {
+			t.Errorf("NewRoot accepted %x", publicKey)
+		}
+	}
+}
+
+func BenchmarkComputeKeys(b *testing.B) {
+	for _, keyCount := range []int{1, 8, 256} {
+		b.Run(fmt.Sprint(keyCount), func(b *testing.B) {
+			root, keys := newRoot(protocol.Digest{}, 5), make([]derive.Key, keyCount)
+			for i := range keys {
+				keys[i] = derive.Key{Root: root, ID: fmt.Appendf(nil, "merchant-%d", i)}
+			}
+			for b.Loop() {
+				derive.ComputeKeys(keys)
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*keyCount), "ns/key")
+		})
+	}
+}
