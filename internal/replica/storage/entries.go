@@ -46,7 +46,9 @@ func (s *Store) appendEntries(height uint64, envelopePosition int, entries []Ent
 	if len(entries) == 0 {
 		return nil
 	}
-	byteCount := 0
+	s.insertMutex.Lock()
+	defer s.insertMutex.Unlock()
+	live, byteCount := s.getLiveIndex(), 0
 	for i := range entries {
 		byteCount += len(entries[i].Data) + receipt.SaltSize
 	}
@@ -77,13 +79,13 @@ func (s *Store) appendEntries(height uint64, envelopePosition int, entries []Ent
 			}
 		}
 		if len(entry.RequestID) > 0 {
-			s.pairs = append(s.pairs, idindex.Pair{Fingerprint: s.computeEntryFingerprint(index, entry.RequestID), Index: index})
+			s.pairs = append(s.pairs, idindex.Pair{Fingerprint: s.computeEntryFingerprint(live, index, entry.RequestID), Index: index})
 		} else if startsCanonicalKeys(entry.Data) {
 			s.canonicalKeysBegin.CompareAndSwap(0, index+1)
 		}
 	}
 	// The index goes first, so that every readable entry can be found by its ID.
-	if err := s.ids.Insert(s.pairs, firstIndex+uint64(len(entries))); err != nil {
+	if err := live.Insert(s.pairs, firstIndex+uint64(len(entries))); err != nil {
 		return err
 	}
 	s.tree.queueLeaves(leaves)

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -20,15 +22,28 @@ const (
 	syncWorkerCount = 10
 	// sampledPairCount requests miss one of the index's 16 partitions with a probability below 10^-7.
 	sampledPairCount = 256
+	// entriesPerBackfillStep bounds the files that one step syncs, and the branches that it fetches first.
+	entriesPerBackfillStep = 1 << 24
 )
 
-// requestIndex finds the entry of a request ID. It keeps ids in step with the log, and
-// confirms each candidate of ids against its entry.
+// requestIndex finds the entry of a request ID. It keeps the live index in step with the log,
+// and confirms each of its candidates against the entry.
 type requestIndex struct {
 	*environment
-	repairer     *repairer
-	log          *logStore
-	ids          *idindex.Index
+	repairer *repairer
+	log      *logStore
+	// ids is the main index, which covers the log from its first entry.
+	ids *idindex.Index
+	// live is the index that the writer extends and that lookups search: ids, or a joiner's recent index.
+	live atomic.Pointer[idindex.Index]
+	// insertMutex is held while the log and the live index grow, and while live changes. It guards frozenHead.
+	insertMutex sync.Mutex
+	// frozenHead is the log of the last snapshot, which need not be durable yet.
+	frozenHead idindex.TreeHead
+	// repairMutex keeps a repair of ids apart from its comparison with the log, which may clear it.
+	repairMutex sync.Mutex
+	// completed is closed once ids is the live index and covers the whole log.
+	completed    chan struct{}
 	probePermits chan struct{}
 	// canonicalKeysBegin is the index after the rules entry of block version 5, or 0 while there is none.
 	// The writer sets it before that entry is readable, and each later snapshot holds it.
@@ -36,6 +51,56 @@ type requestIndex struct {
 	// needsIndexScrub is set while only the previous process knew which run of the index is
 	// damaged. After Open it belongs to repairRange.
 	needsIndexScrub bool
+}
+
+func (x *requestIndex) getLiveIndex() *idindex.Index { return x.live.Load() }
+
+// openMainIndex leaves it to startIndex to compare the index with the log.
+func (x *requestIndex) openMainIndex() (err error) {
+	x.frozenHead = x.getIndexTreeHead()
+	if x.ids, err = idindex.Open(filepath.Join(x.directory, "ids"), x.limits.ids, x.frozenHead, x.reportIndexFailure); err != nil {
+		return err
+	}
+	x.live.Store(x.ids)
+	x.log.setUnfetchedEntries(x.ids.GetEnd(), x.frozenHead.Size)
+	return nil
+}
+
+func (x *requestIndex) reportIndexFailure(err error) {
+	if errors.Is(err, idindex.ErrStopped) || !errors.Is(x.checkIndexRead(err), ErrCorrupt) {
+		_ = x.stopWrites(err)
+	}
+}
+
+func (x *requestIndex) closeIndexes() (err error) {
+	if live := x.getLiveIndex(); live != x.ids {
+		err = live.Close()
+	}
+	return errors.Join(err, x.ids.Close())
+}
+
+// freezeIndex starts to flush the pairs of all entries, for a snapshot. Only the writer may call it.
+func (x *requestIndex) freezeIndex() error {
+	x.insertMutex.Lock()
+	defer x.insertMutex.Unlock()
+	x.frozenHead = x.getIndexTreeHead()
+	x.getLiveIndex().RecordTreeHead(x.frozenHead)
+	return x.getLiveIndex().Freeze()
+}
+
+// waitForDurableIndex waits until the pairs of the first size entries, which freezeIndex has covered, are durable.
+func (x *requestIndex) waitForDurableIndex(size uint64) error {
+	live := x.getLiveIndex()
+	if err := live.WaitDurable(size); err == nil || live == x.getLiveIndex() {
+		return err
+	}
+	// The switch has frozen the main index, and closed the recent one.
+	return x.ids.WaitDurable(size)
+}
+
+// checkIndexRuns schedules the repair of any damaged run.
+func (x *requestIndex) checkIndexRuns() {
+	_ = x.checkIndexRead(errors.Join(x.ids.CheckRuns(), x.getLiveIndex().CheckRuns()))
 }
 
 func (x *requestIndex) checkIndexRead(err error) error {
@@ -46,25 +111,33 @@ func (x *requestIndex) checkIndexRead(err error) error {
 func (x *requestIndex) countRanges() uint64 { return 1 }
 
 func (x *requestIndex) verifyRange(_ uint64, throttle throttleFunc) error {
-	return x.ids.Scrub(x.ctx, throttle)
+	return x.getLiveIndex().Scrub(x.ctx, throttle)
 }
 
 // repairRange relies on Index.Repair to read back what it writes.
 func (x *requestIndex) repairRange(uint64) error {
-	if x.needsIndexScrub {
-		if err := x.ids.Scrub(x.ctx, skipThrottling); err != nil && !errors.Is(err, ErrCorrupt) {
+	x.repairMutex.Lock()
+	defer x.repairMutex.Unlock()
+	for _, repaired := range slices.Compact([]*idindex.Index{x.getLiveIndex(), x.ids}) {
+		if x.needsIndexScrub {
+			if err := repaired.Scrub(x.ctx, skipThrottling); err != nil && !errors.Is(err, ErrCorrupt) {
+				return err
+			}
+		}
+		// Most cores are left to the live requests.
+		err := repaired.Repair(x.ctx, func(begin, end uint64, visit func([]idindex.Pair, uint64) error) error {
+			return x.scanPairs(repaired, 1+runtime.GOMAXPROCS(0)/4, begin, end, visit)
+		})
+		if err != nil {
 			return err
 		}
-		x.needsIndexScrub = false
 	}
-	// Most cores are left to the live requests.
-	return x.ids.Repair(x.ctx, func(begin, end uint64, visit func([]idindex.Pair, uint64) error) error {
-		return x.scanPairs(1+runtime.GOMAXPROCS(0)/4, begin, end, visit)
-	})
+	x.needsIndexScrub = false
+	return nil
 }
 
-// scanPairs is an idindex.Scanner that reads workerCount ranges at a time.
-func (x *requestIndex) scanPairs(workerCount int, begin, end uint64, visit func(pairs []idindex.Pair, end uint64) error) error {
+// scanPairs is an idindex.Scanner for target that reads workerCount ranges at a time.
+func (x *requestIndex) scanPairs(target *idindex.Index, workerCount int, begin, end uint64, visit func(pairs []idindex.Pair, end uint64) error) error {
 	workers, ctx := errgroup.WithContext(x.ctx)
 	workers.SetLimit(workerCount)
 	// Each worker calls visit once the previous one has closed its channel.
@@ -75,7 +148,7 @@ func (x *requestIndex) scanPairs(workerCount int, begin, end uint64, visit func(
 		previousVisited, visited := lastVisited, make(chan struct{})
 		lastVisited = visited
 		workers.Go(func() error {
-			pairs, err := x.readPairs(ctx, rangeBegin, rangeEnd)
+			pairs, err := x.readPairs(ctx, target, x.peers, rangeBegin, rangeEnd)
 			if err != nil {
 				return err
 			}
@@ -94,12 +167,8 @@ func (x *requestIndex) scanPairs(workerCount int, begin, end uint64, visit func(
 	return errors.Join(workers.Wait(), x.ctx.Err())
 }
 
-// readPairs returns the pairs of all entries [begin, end), or fails.
-func (x *requestIndex) readPairs(ctx context.Context, begin, end uint64) ([]idindex.Pair, error) {
-	return x.readPairsWithPeers(ctx, x.peers, begin, end)
-}
-
-func (x *requestIndex) readPairsWithPeers(ctx context.Context, peers Peers, begin, end uint64) ([]idindex.Pair, error) {
+// readPairs returns the pairs that target must have for the entries [begin, end), or fails. peers may be nil.
+func (x *requestIndex) readPairs(ctx context.Context, target *idindex.Index, peers Peers, begin, end uint64) ([]idindex.Pair, error) {
 	pairs, entryCount := make([]idindex.Pair, 0, end-begin), uint64(0)
 	scan := logScan{ctx: ctx, log: x.log, peers: peers, visitEntry: func(index uint64, entry []byte) {
 		if index < begin || index >= end {
@@ -107,7 +176,7 @@ func (x *requestIndex) readPairsWithPeers(ctx context.Context, peers Peers, begi
 		}
 		entryCount++
 		if id := receipt.ParseRequestID(entry); id != nil {
-			pairs = append(pairs, idindex.Pair{Fingerprint: x.computeEntryFingerprint(index, id), Index: index})
+			pairs = append(pairs, idindex.Pair{Fingerprint: x.computeEntryFingerprint(target, index, id), Index: index})
 		}
 	}}
 	if err := scan.scanEntries(begin, end); err != nil {
@@ -167,7 +236,7 @@ func (x *requestIndex) countUnindexedSamples(covered idindex.Range) (missingCoun
 	var pairs []idindex.Pair
 	for end := covered.End; end > covered.Begin && len(pairs) < sampledPairCount && covered.End-end < entriesPerRange; {
 		begin := end - min(end-covered.Begin, sampledPairCount)
-		sample, err := x.readPairsWithPeers(x.ctx, nil, begin, end)
+		sample, err := x.readPairs(x.ctx, x.ids, nil, begin, end)
 		if err != nil && !errors.Is(x.log.checkLogRead(begin, err), ErrCorrupt) {
 			return 0, err
 		}
@@ -189,33 +258,56 @@ func (x *requestIndex) countUnindexedSamples(covered idindex.Range) (missingCoun
 	return missingCount, nil
 }
 
-// completeIndex indexes the entries that the index lacks, and so fetches them.
-// The end of the index is the point from which an interrupted sync resumes.
-func (x *requestIndex) completeIndex() error {
-	if err := x.retryUntilDone("compare the request ID index with the log", x.verifyIndexHistory); err != nil {
-		return err
+// verifyMainIndex clears the main index unless it is of the store's log.
+func (x *requestIndex) verifyMainIndex() error {
+	err := x.retryUntilDone("compare the request ID index with the log", func() error {
+		x.repairMutex.Lock()
+		defer x.repairMutex.Unlock()
+		if err := x.verifyIndexHistory(); err != nil {
+			return err
+		}
+		return x.verifyUnsaltedRuns()
+	})
+	x.log.setUnfetchedBegin(x.ids.GetEnd())
+	return err
+}
+
+// extendMainIndex passes the pairs from the main index's end up to size to insert, and so fetches
+// their entries. That end is the point from which an interrupted backfill resumes.
+func (x *requestIndex) extendMainIndex(size uint64, insert func(pairs []idindex.Pair, end uint64) error) error {
+	for begin := x.ids.GetEnd(); begin < size; begin = x.ids.GetEnd() {
+		end := min(begin+entriesPerBackfillStep, size)
+		if err := x.log.syncEntries(begin, end); err != nil {
+			return err
+		}
+		// Fetching the small upper levels first saves each range two round trips.
+		scan := logScan{ctx: x.ctx, log: x.log, peers: x.peers}
+		if err := scan.scanLevels(2, begin, end); err != nil {
+			return err
+		}
+		if err := x.log.checkWrite(x.log.syncLog()); err != nil {
+			return err
+		}
+		err := x.scanPairs(x.ids, syncWorkerCount, begin, end, func(pairs []idindex.Pair, end uint64) error {
+			defer func() { x.log.setUnfetchedBegin(x.ids.GetEnd()) }()
+			return insert(pairs, end)
+		})
+		if err != nil {
+			return err
+		}
 	}
-	if err := x.verifyUnsaltedRuns(); err != nil {
-		return err
-	}
-	x.ids.RecordTreeHead(x.getIndexTreeHead())
+	return nil
+}
+
+// completeMainIndex indexes the entries of the opened snapshot that the verified main index lacks.
+func (x *requestIndex) completeMainIndex() error {
+	x.ids.RecordTreeHead(x.frozenHead)
 	size := x.log.GetSize()
 	if x.ids.GetEnd() >= size {
 		return nil
 	}
 	x.logger.Info("verifying and indexing the entries of the snapshot", "from_index", x.ids.GetEnd(), "tree_size", size)
-	if err := x.log.syncEntries(x.ids.GetEnd(), size); err != nil {
-		return err
-	}
-	err := x.retryUntilDone("complete the log", func() error {
-		// Fetching the small upper levels first saves each range two round trips.
-		scan := logScan{ctx: x.ctx, log: x.log, peers: x.peers}
-		if err := scan.scanLevels(2, x.ids.GetEnd(), size); err != nil {
-			return err
-		}
-		return x.scanPairs(syncWorkerCount, x.ids.GetEnd(), size, x.ids.Insert)
-	})
-	if err != nil {
+	if err := x.retryUntilDone("complete the log", func() error { return x.extendMainIndex(size, x.ids.Insert) }); err != nil {
 		return err
 	}
 	return x.ids.Freeze()

@@ -82,7 +82,7 @@ func (v *inventory) advanceInventoryRepeatedly() {
 // the last pass counts instead, until the running one finds a fault. Concurrent calls share one step.
 func (v *inventory) advanceInventory() (hasAllRecords, isRunning bool) {
 	// A snapshot sync is still fetching the log.
-	if v.index.ids.GetEnd() < v.log.openedSize {
+	if v.index.isBackfilling() {
 		return false, false
 	}
 	callTime := time.Now()

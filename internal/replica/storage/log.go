@@ -20,6 +20,7 @@ type logStore struct {
 	attachmentList attachmentList
 	// openedSize is the tree size of the snapshot that Open found.
 	openedSize uint64
+	unfetched  unfetchedEntries
 }
 
 // GetSize returns the number of entries.

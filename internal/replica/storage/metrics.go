@@ -32,11 +32,11 @@ func newStoreMetrics(registerer prometheus.Registerer, store *Store) storeMetric
 	})
 	addGauge("damaged_ranges", "Number of damaged ranges that are not repaired yet.", func() float64 { return float64(store.GetCounters().DamagedRangeCount) })
 	addGauge("indexed_entries", "Number of log entries that the request ID index covers.", func() float64 { return float64(store.ids.GetEnd()) })
-	addGauge("id_index_runs", "Number of sorted runs in the request ID index.", func() float64 { return float64(store.ids.GetStatistics().RunCount) })
-	addGauge("id_index_unfiltered_runs", "Number of runs whose filter is not in memory.", func() float64 { return float64(store.ids.GetStatistics().UnfilteredRunCount) })
-	addGauge("id_index_filter_bytes", "Memory of the request ID index's filters.", func() float64 { return float64(store.ids.GetStatistics().FilterBytes) })
+	addGauge("id_index_runs", "Number of sorted runs in the request ID index.", func() float64 { return float64(store.getLiveIndex().GetStatistics().RunCount) })
+	addGauge("id_index_unfiltered_runs", "Number of runs whose filter is not in memory.", func() float64 { return float64(store.getLiveIndex().GetStatistics().UnfilteredRunCount) })
+	addGauge("id_index_filter_bytes", "Memory of the request ID index's filters.", func() float64 { return float64(store.getLiveIndex().GetStatistics().FilterBytes) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "custody_storage_id_index_page_reads_total", Help: "Pages that lookups of request IDs have read."},
-		func() float64 { return float64(store.ids.GetStatistics().PageReadCount) })
+		func() float64 { return float64(store.getLiveIndex().GetStatistics().PageReadCount) })
 	return storeMetrics{
 		syncSeconds:     addHistogram("sync_seconds", "Time to make appended blocks durable."),
 		snapshotSeconds: addHistogram("snapshot_seconds", "Time to make a snapshot durable."),

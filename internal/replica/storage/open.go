@@ -31,12 +31,14 @@ type limits struct {
 	// cacheSlots is the capacity of the caches of recent chunks and of each level's branches.
 	cacheSlots int
 	ids        idindex.Limits
+	// minJoinerGap is the number of unindexed entries from which a start does not wait for them.
+	minJoinerGap uint64
 }
 
 func getDefaultLimits() limits {
 	return limits{
 		chainSegmentSize: SegmentSize, retainedBlockCount: RetainedBlockCount, snapshotScrubInterval: 10 * time.Second,
-		filesPerInventoryStep: 2048, blockCacheBytes: 16 << 20, cacheSlots: 8192, ids: idindex.GetDefaultLimits(),
+		filesPerInventoryStep: 2048, blockCacheBytes: 16 << 20, cacheSlots: 8192, ids: idindex.GetDefaultLimits(), minJoinerGap: defaultMinJoinerGap,
 	}
 }
 
@@ -129,12 +131,7 @@ func (s *Store) openFiles(owner Owner, isForeignState func(state []byte) bool) (
 			return err
 		}
 	}
-	s.ids, err = idindex.Open(filepath.Join(s.directory, "ids"), s.limits.ids, s.getIndexTreeHead(), func(err error) {
-		if errors.Is(err, idindex.ErrStopped) || !errors.Is(s.checkIndexRead(err), ErrCorrupt) {
-			_ = s.stopWrites(err)
-		}
-	})
-	return err
+	return s.openMainIndex()
 }
 
 // openDamage resumes the repairs of the previous process.
@@ -151,11 +148,11 @@ func (s *Store) openDamage() error {
 	return s.repairer.saveDamage()
 }
 
-// Start returns once the store holds and has indexed all entries, salts and
-// attachments of its snapshot. That takes long only after InstallSnapshot or the
-// loss of the index. It then starts to scrub, to repair and to fetch old blocks.
+// Start returns once the store can append entries. It first fetches and indexes what it lacks
+// of its snapshot's entries, unless it becomes a joiner, which does that in the background.
+// It starts to scrub and to repair, and fetches old blocks once the index is complete.
 func (s *Store) Start() error {
-	if err := s.completeIndex(); err != nil {
+	if err := s.startIndex(); err != nil {
 		return err
 	}
 	listedSize, err := s.loadAttachmentList()
@@ -164,8 +161,6 @@ func (s *Store) Start() error {
 	}
 	if listedSize == s.openedSnapshot.edge.size {
 		s.attachmentList.isComplete.Store(true)
-	} else if s.peers != nil {
-		s.background.Go(func() { s.completeAttachmentList(listedSize) })
 	}
 	if s.peers != nil {
 		s.background.Go(s.repairer.repairDamage)
@@ -173,9 +168,21 @@ func (s *Store) Start() error {
 		s.background.Go(s.inventory.advanceInventoryRepeatedly)
 		s.background.Go(s.scrubber.scrubRepeatedly)
 		s.background.Go(s.scrubSnapshotsRepeatedly)
-		s.background.Go(func() { _ = s.retryUntilDone("fetch old blocks", s.backfillBlocks) })
+		s.background.Go(func() { s.runBackfill(listedSize) })
 	}
 	return nil
+}
+
+// runBackfill fetches what a snapshot has skipped. The entries come first, because a joiner
+// depends on its peers until it has them. The attachment list covers listedSize entries.
+func (s *Store) runBackfill(listedSize uint64) {
+	if s.backfillIndex() != nil {
+		return
+	}
+	if !s.attachmentList.isComplete.Load() {
+		s.background.Go(func() { s.completeAttachmentList(listedSize) })
+	}
+	_ = s.retryUntilDone("fetch old blocks", s.backfillBlocks)
 }
 
 // Close finishes the pending snapshot and releases the directory. It does not
@@ -194,7 +201,7 @@ func (s *Store) Close() error {
 	if err := s.repairer.saveOfflineDamage(); err != nil {
 		s.logger.Warn("cannot schedule the repair of the damaged data", "error", err)
 	}
-	err := s.ids.Close()
+	err := s.closeIndexes()
 	for _, table := range append(s.listLogTables(), s.blocks.table) {
 		err = errors.Join(err, table.Close())
 	}

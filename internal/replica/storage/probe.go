@@ -38,7 +38,9 @@ type Probe struct {
 	// block version 5 can have as its key. earlierKeyPositions holds the position of the ID of each of those.
 	keys                [][]byte
 	earlierKeyPositions []int
-	fingerprints        []uint64 // of keys
+	// index is the index that the probe has searched, and fingerprints are those of keys in it.
+	index        *idindex.Index
+	fingerprints []uint64
 	// end is the log index below which the probe has searched.
 	end uint64
 	// matches and pending refer to positions in keys.
@@ -72,17 +74,18 @@ func (x *requestIndex) startProbe(ids [][]byte, includesAllSpellings bool) *Prob
 	return probe
 }
 
-func (x *requestIndex) computeFingerprints(keys [][]byte) []uint64 {
+func computeFingerprints(index *idindex.Index, keys [][]byte) []uint64 {
 	fingerprints := make([]uint64, len(keys))
 	for i, key := range keys {
-		fingerprints[i] = x.ids.ComputeFingerprint(key)
+		fingerprints[i] = index.ComputeFingerprint(key)
 	}
 	return fingerprints
 }
 
 func (x *requestIndex) runProbe(probe *Probe) {
-	probe.fingerprints = x.computeFingerprints(probe.keys)
-	candidates, end, err := x.ids.SearchRuns(probe.fingerprints)
+	probe.index = x.getLiveIndex()
+	probe.fingerprints = computeFingerprints(probe.index, probe.keys)
+	candidates, end, err := probe.index.SearchRuns(probe.fingerprints)
 	if x.checkIndexRead(err) == nil {
 		probe.matches, probe.pending, err = x.confirmCandidates(probe.keys, candidates)
 	}
@@ -109,7 +112,17 @@ func (x *requestIndex) ResolveProbe(probe *Probe) ([]Match, error) {
 }
 
 func (x *requestIndex) resolveProbe(probe *Probe) ([]Match, error) {
-	candidates, err := x.ids.SearchSince(x.listOpenFingerprints(probe), probe.end)
+	var candidates []idindex.Candidate
+	var err error
+	if probe.index == x.getLiveIndex() {
+		candidates, err = probe.index.SearchSince(x.listOpenFingerprints(probe), probe.end)
+	}
+	// The comparison follows the search, which fails if the switch has closed the recent index.
+	if live := x.getLiveIndex(); probe.index != live {
+		return x.resolveProbe(&Probe{
+			ids: probe.ids, keys: probe.keys, earlierKeyPositions: probe.earlierKeyPositions, index: live, fingerprints: computeFingerprints(live, probe.keys),
+		})
+	}
 	if err != nil {
 		return nil, x.checkIndexRead(err)
 	}
@@ -169,7 +182,6 @@ func (x *requestIndex) readMatches(keys [][]byte, candidates []idindex.Candidate
 func (x *requestIndex) FindRequest(id []byte) (index uint64, found bool, err error) {
 	probe := &Probe{ids: [][]byte{id}}
 	probe.setKeys(true)
-	probe.fingerprints = x.computeFingerprints(probe.keys)
 	matches, err := x.resolveProbe(probe)
 	if len(matches) == 0 {
 		return 0, false, err
@@ -179,6 +191,6 @@ func (x *requestIndex) FindRequest(id []byte) (index uint64, found bool, err err
 
 // IsIndexed reports whether the index maps the key of the entry at index, whose request ID is id, to that entry.
 func (x *requestIndex) IsIndexed(index uint64, id []byte) (bool, error) {
-	candidates, err := x.ids.SearchSince([]uint64{x.computeEntryFingerprint(index, id)}, 0)
+	candidates, err := x.ids.SearchSince([]uint64{x.computeEntryFingerprint(x.ids, index, id)}, 0)
 	return slices.Contains(candidates, idindex.Candidate{Index: index}), x.checkIndexRead(err)
 }

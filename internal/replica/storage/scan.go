@@ -157,6 +157,9 @@ func (s *logScan) scanAttachment(index uint64, digest []byte) error {
 func (l *logStore) countRanges() uint64 { return (l.GetSize() + entriesPerRange - 1) / entriesPerRange }
 
 func (l *logStore) verifyRange(number uint64, throttle throttleFunc) error {
+	if l.hasUnfetchedEntries(number*entriesPerRange, (number+1)*entriesPerRange) {
+		return nil // The backfill verifies them.
+	}
 	scan := logScan{ctx: l.ctx, log: l, throttle: throttle}
 	return scan.scanEntries(number*entriesPerRange, (number+1)*entriesPerRange)
 }

@@ -114,8 +114,7 @@ func (s *Store) SaveSnapshot(height uint64, state []byte) {
 		if _, err := s.extendTree(s.GetSize()); err != nil {
 			return err
 		}
-		s.ids.RecordTreeHead(s.getIndexTreeHead())
-		if err := s.ids.Freeze(); err != nil {
+		if err := s.freezeIndex(); err != nil {
 			return err
 		}
 		select {
@@ -144,7 +143,7 @@ func (s *Store) writeSnapshots() {
 // A crash before that leaves records beyond the last snapshot, which the replay
 // writes again.
 func (s *Store) writeSnapshot(pending *snapshot) error {
-	waitForIndex := func() error { return s.ids.WaitDurable(pending.edge.size) }
+	waitForIndex := func() error { return s.waitForDurableIndex(pending.edge.size) }
 	for _, step := range []func() error{s.blocks.table.Sync, s.syncLog, waitForIndex, s.Err} {
 		if err := step(); err != nil {
 			return err

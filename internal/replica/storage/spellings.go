@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/storage/idindex"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -26,9 +27,9 @@ func (x *requestIndex) appendIndexKey(dst []byte, index uint64, id []byte) []byt
 	return append(dst, id...)
 }
 
-func (x *requestIndex) computeEntryFingerprint(index uint64, id []byte) uint64 {
+func (x *requestIndex) computeEntryFingerprint(target *idindex.Index, index uint64, id []byte) uint64 {
 	var buffer [protocol.MaxRequestIDSize]byte
-	return x.ids.ComputeFingerprint(x.appendIndexKey(buffer[:0], index, id))
+	return target.ComputeFingerprint(x.appendIndexKey(buffer[:0], index, id))
 }
 
 // setKeys sets the canonical form of each ID, and then its own spelling or all of them. It

@@ -68,13 +68,13 @@ func newStore(shared *environment, lock io.Closer) *Store {
 	repairs := &repairer{environment: shared, damage: newDamageSet()}
 	chain := &chainStore{environment: shared, repairer: repairs}
 	log := &logStore{environment: shared, repairer: repairs}
-	index := &requestIndex{environment: shared, repairer: repairs, log: log, probePermits: make(chan struct{}, maxRunningProbes)}
+	index := &requestIndex{environment: shared, repairer: repairs, log: log, completed: make(chan struct{}), probePermits: make(chan struct{}, maxRunningProbes)}
 	snapshots := &snapshotSet{environment: shared, repairer: repairs}
 	repairs.units = map[rangeKind]repairable{logRange: log, blockRange: chain, indexRange: index, snapshotRange: snapshots}
 	// The repairer has ignored a run that was reported during the read-back, and a search reports each only once.
 	repairs.onFinished = func(target dataRange) {
 		if target.kind == indexRange {
-			_ = index.checkIndexRead(index.ids.CheckRuns())
+			index.checkIndexRuns()
 		}
 	}
 	return &Store{

@@ -148,7 +148,7 @@ func (x *Index) selectOverfullPartition() (selected partition) {
 		}
 		hasBase[listed.Partition] = true
 	}
-	if totalSize <= x.limits.FilterBytes/8*7 {
+	if totalSize <= x.filterBytes.Load()/8*7 {
 		return allFingerprints
 	}
 	return partition(1 + slices.Index(filterSizes[1:], slices.Max(filterSizes[1:])))

@@ -76,7 +76,7 @@ func (x *Index) discardFilter(source *run) {
 // prepareFilter gives a new run its filter before any search uses the run. It
 // leaves a run that is large for the memory limit to maintainFilters.
 func (x *Index) prepareFilter(created *run) error {
-	if created.estimateFilterSize() > x.limits.FilterBytes/partitionCount {
+	if created.estimateFilterSize() > x.filterBytes.Load()/partitionCount {
 		return nil
 	}
 	if err := x.writeFilter(created); err != nil {
@@ -85,6 +85,12 @@ func (x *Index) prepareFilter(created *run) error {
 	loaded, err := x.readFilter(created)
 	created.setFilter(loaded)
 	return err
+}
+
+// SetFilterBytes replaces Limits.FilterBytes.
+func (x *Index) SetFilterBytes(byteCount uint64) {
+	x.filterBytes.Store(byteCount)
+	wait.SendSignal(x.filterSignal)
 }
 
 // maintainFilters keeps in memory the filters that fit Limits.FilterBytes, until the index stops.
@@ -126,7 +132,7 @@ func (x *Index) balanceFilters() (unfiltered *run) {
 	for _, listed := range slices.SortedStableFunc(slices.Values(x.listRuns()), func(a, b *run) int { return cmp.Compare(a.PairCount, b.PairCount) }) {
 		// The estimate does not depend on which filters are loaded, so the choice is stable.
 		totalSize += listed.estimateFilterSize()
-		fitsLimit := totalSize <= x.limits.FilterBytes
+		fitsLimit := totalSize <= x.filterBytes.Load()
 		if !fitsLimit {
 			listed.setFilter(nil)
 		}

@@ -60,14 +60,18 @@ type Candidate struct {
 	Index    uint64
 }
 
-// Index is safe for concurrent use. It has the pairs of all log indexes below
-// its end, and no others.
+// Index is safe for concurrent use. It has the pairs of all log indexes from its
+// begin up to its end, and no others.
 type Index struct {
 	directory string
 	limits    Limits
 	onFailure func(error)
 	// key is the secret of the fingerprints.
-	key           [16]byte
+	key [16]byte
+	// omittedPrefix is the log below the first index that the index covers. It is zero except after OpenSuffix.
+	omittedPrefix TreeHead
+	// filterBytes starts as Limits.FilterBytes.
+	filterBytes   atomic.Uint64
 	nextRunNumber atomic.Uint64
 	pageReadCount atomic.Uint64
 	// discardedFiles describes the damaged and missing files that Open found.
@@ -102,8 +106,19 @@ type Index struct {
 // onFailure is called if background work finds corruption, which Repair removes, or
 // with ErrStopped if a background write fails, after which all do.
 func Open(directory string, limits Limits, log TreeHead, onFailure func(error)) (*Index, error) {
+	return openIndex(directory, limits, onFailure, func(x *Index) error { return x.loadManifest(log) })
+}
+
+// OpenSuffix is Open for an index that omits a prefix of the log. Its end is log.Size. It
+// keeps the stored index if that is complete up to log, and otherwise omits all of log.
+func OpenSuffix(directory string, limits Limits, log TreeHead, onFailure func(error)) (*Index, error) {
+	return openIndex(directory, limits, onFailure, func(x *Index) error { return x.loadSuffixManifest(log) })
+}
+
+func openIndex(directory string, limits Limits, onFailure func(error), loadManifest func(*Index) error) (*Index, error) {
 	x := &Index{directory: directory, limits: limits, onFailure: onFailure, filterSignal: make(chan struct{}, 1)}
-	if err := x.loadManifest(log); err != nil {
+	x.filterBytes.Store(limits.FilterBytes)
+	if err := loadManifest(x); err != nil {
 		return nil, errors.Join(err, closeRuns(x.runs))
 	}
 	x.changed = sync.NewCond(&x.mutex)
@@ -122,6 +137,15 @@ func getEnd(runs []*run) (end uint64) {
 	}
 	return end
 }
+
+// getDurableEnd returns the log index below which runs, which are all of the index's, have every pair.
+func (x *Index) getDurableEnd(runs []*run) uint64 { return max(x.omittedPrefix.Size, getEnd(runs)) }
+
+// GetBegin returns the first log index that the index covers.
+func (x *Index) GetBegin() uint64 { return x.omittedPrefix.Size }
+
+// GetOmittedPrefix identifies the log below GetBegin.
+func (x *Index) GetOmittedPrefix() TreeHead { return x.omittedPrefix }
 
 // Range is the log indexes [Begin, End).
 type Range struct{ Begin, End uint64 }
@@ -206,7 +230,7 @@ func (x *Index) freezeActive() {
 func (x *Index) WaitDurable(end uint64) error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	for getEnd(x.runs) < end && x.err == nil {
+	for x.getDurableEnd(x.runs) < end && x.err == nil {
 		x.changed.Wait()
 	}
 	return x.err

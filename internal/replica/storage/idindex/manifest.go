@@ -14,9 +14,11 @@ import (
 )
 
 // A manifest is a manifestHeader, the tree heads and the runInfo of every run.
+// Version 5, which only the index of a suffix has, starts with the omitted prefix.
 // Version 3 has an unused field in place of a run's Salt. Version 2 also has the
 // fingerprint key in place of the header and the tree heads.
 var (
+	suffixManifestFormat   = durable.Format{Magic: "CSTDIMAN", Version: 5}
 	manifestFormat         = durable.Format{Magic: "CSTDIMAN", Version: 4}
 	manifestFormatVersion3 = durable.Format{Magic: "CSTDIMAN", Version: 3}
 	manifestFormatVersion2 = durable.Format{Magic: "CSTDIMAN", Version: 2}
@@ -41,6 +43,7 @@ type manifestHeader struct {
 }
 
 type manifest struct {
+	omittedPrefix TreeHead
 	manifestHeader
 	treeHeads []TreeHead
 	runs      []runInfo
@@ -73,6 +76,13 @@ func readManifestWithTreeHeads(path string, format durable.Format) (*manifest, e
 		return nil, err
 	}
 	loaded := new(manifest)
+	if format == suffixManifestFormat {
+		prefixSize, err := binary.Decode(body, binary.BigEndian, &loaded.omittedPrefix)
+		if err != nil {
+			return nil, err
+		}
+		body = body[prefixSize:]
+	}
 	headerSize, err := binary.Decode(body, binary.BigEndian, &loaded.manifestHeader)
 	if err != nil {
 		return nil, err
@@ -116,12 +126,50 @@ func (x *Index) loadManifest(log TreeHead) error {
 		if log.Size > 0 && !errors.Is(err, fs.ErrNotExist) {
 			x.discardedFiles = err
 		}
-		loaded = new(manifest)
-		rand.Read(loaded.Key[:])
+		loaded = newManifest()
 	} else if err != nil {
 		return err
 	}
-	x.key = loaded.Key
+	return x.openRuns(loaded, log)
+}
+
+// loadSuffixManifest starts an empty index at log.Size unless the stored one is complete up to log.
+// The pairs between its end and log.Size would have to be read from entries that may not be local.
+func (x *Index) loadSuffixManifest(log TreeHead) error {
+	if err := durable.CreateDirectory(x.directory); err != nil {
+		return err
+	}
+	loaded, err := readManifestWithTreeHeads(filepath.Join(x.directory, manifestName), suffixManifestFormat)
+	if err != nil && !errors.Is(err, durable.ErrCorrupt) {
+		return err
+	}
+	if err == nil && slices.Contains(loaded.treeHeads, log) {
+		if err := x.openRuns(loaded, log); err != nil || x.GetEnd() == log.Size {
+			return err
+		}
+	}
+	_ = closeRuns(x.runs) // They were not written.
+	x.runs = nil
+	loaded = newManifest()
+	loaded.omittedPrefix, loaded.treeHeads = log, []TreeHead{log}
+	return x.openRuns(loaded, log)
+}
+
+func newManifest() *manifest {
+	created := new(manifest)
+	rand.Read(created.Key[:])
+	return created
+}
+
+func (x *Index) getManifestFormat() durable.Format {
+	if x.omittedPrefix.Size > 0 {
+		return suffixManifestFormat
+	}
+	return manifestFormat
+}
+
+func (x *Index) openRuns(loaded *manifest, log TreeHead) error {
+	x.key, x.omittedPrefix = loaded.Key, loaded.omittedPrefix
 	x.nextRunNumber.Store(loaded.NextRunNumber)
 	x.treeHeads = slices.DeleteFunc(loaded.treeHeads, func(head TreeHead) bool { return head.Size > log.Size })
 	end := x.GetTreeHead().Size
@@ -154,7 +202,7 @@ func (x *Index) truncateRuns(end uint64) error {
 	}
 	x.mutex.Lock()
 	x.runs = kept
-	x.active = newMemtable(x.limits.MemtablePairs, getEnd(kept))
+	x.active = newMemtable(x.limits.MemtablePairs, x.getDurableEnd(kept))
 	x.mutex.Unlock()
 	if err := x.writeManifest(kept); err != nil {
 		return err
@@ -206,7 +254,7 @@ func (x *Index) scrubManifest() error {
 	x.manifestMutex.Lock()
 	defer x.manifestMutex.Unlock()
 	path := filepath.Join(x.directory, manifestName)
-	body, err := durable.ReadDocument(path, manifestFormat)
+	body, err := durable.ReadDocument(path, x.getManifestFormat())
 	if err == nil && !bytes.Equal(body, x.manifestBody) || errors.Is(err, durable.ErrUnsupportedVersion) {
 		err = durable.NewCorruptError("%s was replaced", path)
 	}
@@ -226,9 +274,13 @@ func (x *Index) writeManifest(runs []*run) error {
 	}
 	header := manifestHeader{Key: x.key, NextRunNumber: x.nextRunNumber.Load(), TreeHeadCount: uint16(len(treeHeads))}
 	// Append fails only for a type of variable size.
-	body, _ := binary.Append(nil, binary.BigEndian, header)
+	var body []byte
+	if x.omittedPrefix.Size > 0 {
+		body, _ = binary.Append(body, binary.BigEndian, x.omittedPrefix)
+	}
+	body, _ = binary.Append(body, binary.BigEndian, header)
 	body, _ = binary.Append(body, binary.BigEndian, treeHeads)
 	body, _ = binary.Append(body, binary.BigEndian, infos)
 	x.manifestBody = body
-	return durable.WriteDocument(filepath.Join(x.directory, manifestName), manifestFormat, body)
+	return durable.WriteDocument(filepath.Join(x.directory, manifestName), x.getManifestFormat(), body)
 }

@@ -51,7 +51,7 @@ func (x *Index) searchPairs(fingerprints []uint64, begin uint64, includesMemtabl
 		stored, err := x.readCandidates(listLookups(searched, fingerprints))
 		// os.ErrClosed means that a merge replaced one of the runs meanwhile.
 		if !errors.Is(err, os.ErrClosed) {
-			return append(candidates, stored...), getEnd(runs), err
+			return append(candidates, stored...), x.getDurableEnd(runs), err
 		}
 	}
 	return nil, 0, fmt.Errorf("search %s: %w", x.directory, os.ErrClosed)
