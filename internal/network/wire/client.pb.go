@@ -73,7 +73,7 @@ func (x Failure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Reason.Descriptor instead.
 func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{8, 0}
+	return file_client_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // ClientRequest is sent to a replica by the SDK or an operator on the client
@@ -315,6 +315,7 @@ type ClientResponse struct {
 	//	*ClientResponse_ClosedPool
 	//	*ClientResponse_Result
 	//	*ClientResponse_EpochProof
+	//	*ClientResponse_OldPositions
 	Body          isClientResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -429,6 +430,15 @@ func (x *ClientResponse) GetEpochProof() []byte {
 	return nil
 }
 
+func (x *ClientResponse) GetOldPositions() *OldPositions {
+	if x != nil {
+		if x, ok := x.Body.(*ClientResponse_OldPositions); ok {
+			return x.OldPositions
+		}
+	}
+	return nil
+}
+
 type isClientResponse_Body interface {
 	isClientResponse_Body()
 }
@@ -468,6 +478,10 @@ type ClientResponse_EpochProof struct {
 	EpochProof []byte `protobuf:"bytes,8,opt,name=epoch_proof,json=epochProof,proto3,oneof"`
 }
 
+type ClientResponse_OldPositions struct {
+	OldPositions *OldPositions `protobuf:"bytes,9,opt,name=old_positions,json=oldPositions,proto3,oneof"`
+}
+
 func (*ClientResponse_Pong) isClientResponse_Body() {}
 
 func (*ClientResponse_Outcome) isClientResponse_Body() {}
@@ -483,6 +497,8 @@ func (*ClientResponse_ClosedPool) isClientResponse_Body() {}
 func (*ClientResponse_Result) isClientResponse_Body() {}
 
 func (*ClientResponse_EpochProof) isClientResponse_Body() {}
+
+func (*ClientResponse_OldPositions) isClientResponse_Body() {}
 
 type Pong struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -839,6 +855,61 @@ func (x *Outcome) GetProposalIndex() uint64 {
 	return 0
 }
 
+// OldPositions precedes the Outcome of an envelope that waits for old entries. The client
+// may send the requests at the other positions again, in an envelope that does not wait.
+type OldPositions struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	SubmissionId uint64                 `protobuf:"varint,1,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
+	// In ascending order.
+	Positions     []uint32 `protobuf:"varint,2,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OldPositions) Reset() {
+	*x = OldPositions{}
+	mi := &file_client_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OldPositions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OldPositions) ProtoMessage() {}
+
+func (x *OldPositions) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OldPositions.ProtoReflect.Descriptor instead.
+func (*OldPositions) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *OldPositions) GetSubmissionId() uint64 {
+	if x != nil {
+		return x.SubmissionId
+	}
+	return 0
+}
+
+func (x *OldPositions) GetPositions() []uint32 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
 // Failure means that the replica has no answer from finalized state. It says
 // nothing about the outcome.
 type Failure struct {
@@ -852,7 +923,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +935,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +948,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{8}
+	return file_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Failure) GetReason() Failure_Reason {
@@ -917,7 +988,7 @@ type KeyQuery struct {
 
 func (x *KeyQuery) Reset() {
 	*x = KeyQuery{}
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1000,7 @@ func (x *KeyQuery) String() string {
 func (*KeyQuery) ProtoMessage() {}
 
 func (x *KeyQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1013,7 @@ func (x *KeyQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyQuery.ProtoReflect.Descriptor instead.
 func (*KeyQuery) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{9}
+	return file_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeyQuery) GetKeyIds() []string {
@@ -981,7 +1052,7 @@ type KeyList struct {
 
 func (x *KeyList) Reset() {
 	*x = KeyList{}
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1064,7 @@ func (x *KeyList) String() string {
 func (*KeyList) ProtoMessage() {}
 
 func (x *KeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1077,7 @@ func (x *KeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyList.ProtoReflect.Descriptor instead.
 func (*KeyList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{10}
+	return file_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *KeyList) GetKeys() []*Key {
@@ -1044,7 +1115,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_client_proto_msgTypes[11]
+	mi := &file_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1127,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[11]
+	mi := &file_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1140,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{11}
+	return file_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Key) GetKeyId() string {
@@ -1119,7 +1190,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Demand\x12!\n" +
 	"\fcredit_count\x18\x01 \x01(\rR\vcreditCount\x12\"\n" +
 	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\x12\"\n" +
-	"\rlink_delay_us\x18\x03 \x01(\rR\vlinkDelayUs\"\x86\x03\n" +
+	"\rlink_delay_us\x18\x03 \x01(\rR\vlinkDelayUs\"\xc7\x03\n" +
 	"\x0eClientResponse\x12&\n" +
 	"\x04pong\x18\x01 \x01(\v2\x10.custody.v1.PongH\x00R\x04pong\x12/\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x13.custody.v1.OutcomeH\x00R\aoutcome\x12/\n" +
@@ -1130,7 +1201,8 @@ const file_client_proto_rawDesc = "" +
 	"closedPool\x12/\n" +
 	"\x06result\x18\a \x01(\v2\x15.custody.v1.JobResultH\x00R\x06result\x12!\n" +
 	"\vepoch_proof\x18\b \x01(\fH\x00R\n" +
-	"epochProofB\x06\n" +
+	"epochProof\x12?\n" +
+	"\rold_positions\x18\t \x01(\v2\x18.custody.v1.OldPositionsH\x00R\foldPositionsB\x06\n" +
 	"\x04body\"\xb8\x01\n" +
 	"\x04Pong\x12\x1b\n" +
 	"\tcaught_up\x18\x01 \x01(\bR\bcaughtUp\x123\n" +
@@ -1158,7 +1230,10 @@ const file_client_proto_rawDesc = "" +
 	"\ttree_size\x18\x03 \x01(\x04R\btreeSize\x12\x1b\n" +
 	"\ttree_root\x18\x04 \x01(\fR\btreeRoot\x12%\n" +
 	"\x0eproposal_entry\x18\x05 \x01(\fR\rproposalEntry\x12%\n" +
-	"\x0eproposal_index\x18\x06 \x01(\x04R\rproposalIndex\"\xde\x01\n" +
+	"\x0eproposal_index\x18\x06 \x01(\x04R\rproposalIndex\"Q\n" +
+	"\fOldPositions\x12#\n" +
+	"\rsubmission_id\x18\x01 \x01(\x04R\fsubmissionId\x12\x1c\n" +
+	"\tpositions\x18\x02 \x03(\rR\tpositions\"\xde\x01\n" +
 	"\aFailure\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.custody.v1.Failure.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12#\n" +
@@ -1198,7 +1273,7 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_client_proto_goTypes = []any{
 	(Failure_Reason)(0),      // 0: custody.v1.Failure.Reason
 	(*ClientRequest)(nil),    // 1: custody.v1.ClientRequest
@@ -1209,39 +1284,41 @@ var file_client_proto_goTypes = []any{
 	(*ClientLoad)(nil),       // 6: custody.v1.ClientLoad
 	(*Submit)(nil),           // 7: custody.v1.Submit
 	(*Outcome)(nil),          // 8: custody.v1.Outcome
-	(*Failure)(nil),          // 9: custody.v1.Failure
-	(*KeyQuery)(nil),         // 10: custody.v1.KeyQuery
-	(*KeyList)(nil),          // 11: custody.v1.KeyList
-	(*Key)(nil),              // 12: custody.v1.Key
-	(*Job)(nil),              // 13: custody.v1.Job
-	(*NonceCommitments)(nil), // 14: custody.v1.NonceCommitments
-	(*JobResult)(nil),        // 15: custody.v1.JobResult
-	(*Readiness)(nil),        // 16: custody.v1.Readiness
-	(*Refusal)(nil),          // 17: custody.v1.Refusal
+	(*OldPositions)(nil),     // 9: custody.v1.OldPositions
+	(*Failure)(nil),          // 10: custody.v1.Failure
+	(*KeyQuery)(nil),         // 11: custody.v1.KeyQuery
+	(*KeyList)(nil),          // 12: custody.v1.KeyList
+	(*Key)(nil),              // 13: custody.v1.Key
+	(*Job)(nil),              // 14: custody.v1.Job
+	(*NonceCommitments)(nil), // 15: custody.v1.NonceCommitments
+	(*JobResult)(nil),        // 16: custody.v1.JobResult
+	(*Readiness)(nil),        // 17: custody.v1.Readiness
+	(*Refusal)(nil),          // 18: custody.v1.Refusal
 }
 var file_client_proto_depIdxs = []int32{
 	7,  // 0: custody.v1.ClientRequest.submit:type_name -> custody.v1.Submit
-	10, // 1: custody.v1.ClientRequest.key_query:type_name -> custody.v1.KeyQuery
-	13, // 2: custody.v1.ClientRequest.job:type_name -> custody.v1.Job
+	11, // 1: custody.v1.ClientRequest.key_query:type_name -> custody.v1.KeyQuery
+	14, // 2: custody.v1.ClientRequest.job:type_name -> custody.v1.Job
 	2,  // 3: custody.v1.ClientRequest.demand:type_name -> custody.v1.Demand
 	4,  // 4: custody.v1.ClientResponse.pong:type_name -> custody.v1.Pong
 	8,  // 5: custody.v1.ClientResponse.outcome:type_name -> custody.v1.Outcome
-	9,  // 6: custody.v1.ClientResponse.failure:type_name -> custody.v1.Failure
-	11, // 7: custody.v1.ClientResponse.keys:type_name -> custody.v1.KeyList
-	14, // 8: custody.v1.ClientResponse.commitments:type_name -> custody.v1.NonceCommitments
-	15, // 9: custody.v1.ClientResponse.result:type_name -> custody.v1.JobResult
-	16, // 10: custody.v1.Pong.readiness:type_name -> custody.v1.Readiness
-	6,  // 11: custody.v1.Pong.other_load:type_name -> custody.v1.ClientLoad
-	5,  // 12: custody.v1.Pong.grant:type_name -> custody.v1.Grant
-	17, // 13: custody.v1.Outcome.refusals:type_name -> custody.v1.Refusal
-	0,  // 14: custody.v1.Failure.reason:type_name -> custody.v1.Failure.Reason
-	12, // 15: custody.v1.KeyList.keys:type_name -> custody.v1.Key
-	12, // 16: custody.v1.KeyList.namespaces:type_name -> custody.v1.Key
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	10, // 6: custody.v1.ClientResponse.failure:type_name -> custody.v1.Failure
+	12, // 7: custody.v1.ClientResponse.keys:type_name -> custody.v1.KeyList
+	15, // 8: custody.v1.ClientResponse.commitments:type_name -> custody.v1.NonceCommitments
+	16, // 9: custody.v1.ClientResponse.result:type_name -> custody.v1.JobResult
+	9,  // 10: custody.v1.ClientResponse.old_positions:type_name -> custody.v1.OldPositions
+	17, // 11: custody.v1.Pong.readiness:type_name -> custody.v1.Readiness
+	6,  // 12: custody.v1.Pong.other_load:type_name -> custody.v1.ClientLoad
+	5,  // 13: custody.v1.Pong.grant:type_name -> custody.v1.Grant
+	18, // 14: custody.v1.Outcome.refusals:type_name -> custody.v1.Refusal
+	0,  // 15: custody.v1.Failure.reason:type_name -> custody.v1.Failure.Reason
+	13, // 16: custody.v1.KeyList.keys:type_name -> custody.v1.Key
+	13, // 17: custody.v1.KeyList.namespaces:type_name -> custody.v1.Key
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -1269,6 +1346,7 @@ func file_client_proto_init() {
 		(*ClientResponse_ClosedPool)(nil),
 		(*ClientResponse_Result)(nil),
 		(*ClientResponse_EpochProof)(nil),
+		(*ClientResponse_OldPositions)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1276,7 +1354,7 @@ func file_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,7 +30,9 @@ type Control struct {
 	Cosignatures     []*SizedCosignature    `protobuf:"bytes,3,rep,name=cosignatures,proto3" json:"cosignatures,omitempty"`
 	LogSignature     *LogSignature          `protobuf:"bytes,15,opt,name=log_signature,json=logSignature,proto3" json:"log_signature,omitempty"`
 	// Concatenated digests of queried envelopes that the sender does not have.
-	AbsentDigests []byte `protobuf:"bytes,4,opt,name=absent_digests,json=absentDigests,proto3" json:"absent_digests,omitempty"`
+	AbsentDigests []byte         `protobuf:"bytes,4,opt,name=absent_digests,json=absentDigests,proto3" json:"absent_digests,omitempty"`
+	MatchQueries  []*MatchQuery  `protobuf:"bytes,5,rep,name=match_queries,json=matchQueries,proto3" json:"match_queries,omitempty"`
+	MatchAnswers  []*MatchAnswer `protobuf:"bytes,6,rep,name=match_answers,json=matchAnswers,proto3" json:"match_answers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,15 +102,31 @@ func (x *Control) GetAbsentDigests() []byte {
 	return nil
 }
 
+func (x *Control) GetMatchQueries() []*MatchQuery {
+	if x != nil {
+		return x.MatchQueries
+	}
+	return nil
+}
+
+func (x *Control) GetMatchAnswers() []*MatchAnswer {
+	if x != nil {
+		return x.MatchAnswers
+	}
+	return nil
+}
+
 // Acknowledgements lists envelopes that the sender has accepted and holds durably.
 type Acknowledgements struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Concatenated digests. The next three fields have one element for each.
+	// Concatenated digests. The other fields have one element for each.
 	Digests []byte   `protobuf:"bytes,1,opt,name=digests,proto3" json:"digests,omitempty"`
 	Sizes   []uint32 `protobuf:"varint,2,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
 	// Whether the sender got the envelope from a peer, or long after its digest.
-	Late          []bool   `protobuf:"varint,3,rep,packed,name=late,proto3" json:"late,omitempty"`
-	NotAfterMs    []uint64 `protobuf:"varint,4,rep,packed,name=not_after_ms,json=notAfterMs,proto3" json:"not_after_ms,omitempty"`
+	Late       []bool   `protobuf:"varint,3,rep,packed,name=late,proto3" json:"late,omitempty"`
+	NotAfterMs []uint64 `protobuf:"varint,4,rep,packed,name=not_after_ms,json=notAfterMs,proto3" json:"not_after_ms,omitempty"`
+	// Whether the envelope is old and the sender does not vote for it yet. The field is empty if none is.
+	Provisional   []bool `protobuf:"varint,5,rep,packed,name=provisional,proto3" json:"provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,6 +185,13 @@ func (x *Acknowledgements) GetLate() []bool {
 func (x *Acknowledgements) GetNotAfterMs() []uint64 {
 	if x != nil {
 		return x.NotAfterMs
+	}
+	return nil
+}
+
+func (x *Acknowledgements) GetProvisional() []bool {
+	if x != nil {
+		return x.Provisional
 	}
 	return nil
 }
@@ -279,31 +304,235 @@ func (x *SizedCosignature) GetCosignature() *Cosignature {
 	return nil
 }
 
+// MatchQuestion identifies the entries, among the first tree_size, that have a lookup key of an envelope.
+type MatchQuestion struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	TreeSize uint64                 `protobuf:"varint,1,opt,name=tree_size,json=treeSize,proto3" json:"tree_size,omitempty"`
+	Root     []byte                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	// The digests of the envelope and of its lookup keys.
+	Digest        []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	KeysDigest    []byte `protobuf:"bytes,4,opt,name=keys_digest,json=keysDigest,proto3" json:"keys_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MatchQuestion) Reset() {
+	*x = MatchQuestion{}
+	mi := &file_mesh_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MatchQuestion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MatchQuestion) ProtoMessage() {}
+
+func (x *MatchQuestion) ProtoReflect() protoreflect.Message {
+	mi := &file_mesh_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MatchQuestion.ProtoReflect.Descriptor instead.
+func (*MatchQuestion) Descriptor() ([]byte, []int) {
+	return file_mesh_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *MatchQuestion) GetTreeSize() uint64 {
+	if x != nil {
+		return x.TreeSize
+	}
+	return 0
+}
+
+func (x *MatchQuestion) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *MatchQuestion) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *MatchQuestion) GetKeysDigest() []byte {
+	if x != nil {
+		return x.KeysDigest
+	}
+	return nil
+}
+
+// MatchQuery is sent by a party whose own index does not cover those entries.
+type MatchQuery struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Question *MatchQuestion         `protobuf:"bytes,1,opt,name=question,proto3" json:"question,omitempty"`
+	// The height of the finalized block that has the envelope, or 0 if there is none yet.
+	Height        uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MatchQuery) Reset() {
+	*x = MatchQuery{}
+	mi := &file_mesh_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MatchQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MatchQuery) ProtoMessage() {}
+
+func (x *MatchQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_mesh_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MatchQuery.ProtoReflect.Descriptor instead.
+func (*MatchQuery) Descriptor() ([]byte, []int) {
+	return file_mesh_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MatchQuery) GetQuestion() *MatchQuestion {
+	if x != nil {
+		return x.Question
+	}
+	return nil
+}
+
+func (x *MatchQuery) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+// MatchAnswer is the result of a search in the sender's own index.
+type MatchAnswer struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Question *MatchQuestion         `protobuf:"bytes,1,opt,name=question,proto3" json:"question,omitempty"`
+	// False if the sender cannot answer now.
+	IsKnown bool `protobuf:"varint,2,opt,name=is_known,json=isKnown,proto3" json:"is_known,omitempty"`
+	// In ascending order.
+	Indexes       []uint64 `protobuf:"varint,3,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MatchAnswer) Reset() {
+	*x = MatchAnswer{}
+	mi := &file_mesh_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MatchAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MatchAnswer) ProtoMessage() {}
+
+func (x *MatchAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_mesh_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MatchAnswer.ProtoReflect.Descriptor instead.
+func (*MatchAnswer) Descriptor() ([]byte, []int) {
+	return file_mesh_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *MatchAnswer) GetQuestion() *MatchQuestion {
+	if x != nil {
+		return x.Question
+	}
+	return nil
+}
+
+func (x *MatchAnswer) GetIsKnown() bool {
+	if x != nil {
+		return x.IsKnown
+	}
+	return false
+}
+
+func (x *MatchAnswer) GetIndexes() []uint64 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
 var File_mesh_proto protoreflect.FileDescriptor
 
 const file_mesh_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"mesh.proto\x12\n" +
-	"custody.v1\x1a\x10checkpoint.proto\"\xb2\x02\n" +
+	"custody.v1\x1a\x10checkpoint.proto\"\xad\x03\n" +
 	"\aControl\x12H\n" +
 	"\x10acknowledgements\x18\x01 \x01(\v2\x1c.custody.v1.AcknowledgementsR\x10acknowledgements\x125\n" +
 	"\aqueries\x18\x02 \x01(\v2\x1b.custody.v1.EnvelopeQueriesR\aqueries\x12@\n" +
 	"\fcosignatures\x18\x03 \x03(\v2\x1c.custody.v1.SizedCosignatureR\fcosignatures\x12=\n" +
 	"\rlog_signature\x18\x0f \x01(\v2\x18.custody.v1.LogSignatureR\flogSignature\x12%\n" +
-	"\x0eabsent_digests\x18\x04 \x01(\fR\rabsentDigests\"x\n" +
+	"\x0eabsent_digests\x18\x04 \x01(\fR\rabsentDigests\x12;\n" +
+	"\rmatch_queries\x18\x05 \x03(\v2\x16.custody.v1.MatchQueryR\fmatchQueries\x12<\n" +
+	"\rmatch_answers\x18\x06 \x03(\v2\x17.custody.v1.MatchAnswerR\fmatchAnswers\"\x9a\x01\n" +
 	"\x10Acknowledgements\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x14\n" +
 	"\x05sizes\x18\x02 \x03(\rR\x05sizes\x12\x12\n" +
 	"\x04late\x18\x03 \x03(\bR\x04late\x12 \n" +
 	"\fnot_after_ms\x18\x04 \x03(\x04R\n" +
-	"notAfterMs\"E\n" +
+	"notAfterMs\x12 \n" +
+	"\vprovisional\x18\x05 \x03(\bR\vprovisional\"E\n" +
 	"\x0fEnvelopeQueries\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x18\n" +
 	"\aheights\x18\x02 \x03(\x04R\aheights\"a\n" +
 	"\x10SizedCosignature\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x129\n" +
-	"\vcosignature\x18\x02 \x01(\v2\x17.custody.v1.CosignatureR\vcosignatureB2Z0github.com/purlane/custody/internal/network/wireb\x06proto3"
+	"\vcosignature\x18\x02 \x01(\v2\x17.custody.v1.CosignatureR\vcosignature\"y\n" +
+	"\rMatchQuestion\x12\x1b\n" +
+	"\ttree_size\x18\x01 \x01(\x04R\btreeSize\x12\x12\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x1f\n" +
+	"\vkeys_digest\x18\x04 \x01(\fR\n" +
+	"keysDigest\"[\n" +
+	"\n" +
+	"MatchQuery\x125\n" +
+	"\bquestion\x18\x01 \x01(\v2\x19.custody.v1.MatchQuestionR\bquestion\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"y\n" +
+	"\vMatchAnswer\x125\n" +
+	"\bquestion\x18\x01 \x01(\v2\x19.custody.v1.MatchQuestionR\bquestion\x12\x19\n" +
+	"\bis_known\x18\x02 \x01(\bR\aisKnown\x12\x18\n" +
+	"\aindexes\x18\x03 \x03(\x04R\aindexesB2Z0github.com/purlane/custody/internal/network/wireb\x06proto3"
 
 var (
 	file_mesh_proto_rawDescOnce sync.Once
@@ -317,26 +546,33 @@ func file_mesh_proto_rawDescGZIP() []byte {
 	return file_mesh_proto_rawDescData
 }
 
-var file_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_mesh_proto_goTypes = []any{
 	(*Control)(nil),          // 0: custody.v1.Control
 	(*Acknowledgements)(nil), // 1: custody.v1.Acknowledgements
 	(*EnvelopeQueries)(nil),  // 2: custody.v1.EnvelopeQueries
 	(*SizedCosignature)(nil), // 3: custody.v1.SizedCosignature
-	(*LogSignature)(nil),     // 4: custody.v1.LogSignature
-	(*Cosignature)(nil),      // 5: custody.v1.Cosignature
+	(*MatchQuestion)(nil),    // 4: custody.v1.MatchQuestion
+	(*MatchQuery)(nil),       // 5: custody.v1.MatchQuery
+	(*MatchAnswer)(nil),      // 6: custody.v1.MatchAnswer
+	(*LogSignature)(nil),     // 7: custody.v1.LogSignature
+	(*Cosignature)(nil),      // 8: custody.v1.Cosignature
 }
 var file_mesh_proto_depIdxs = []int32{
 	1, // 0: custody.v1.Control.acknowledgements:type_name -> custody.v1.Acknowledgements
 	2, // 1: custody.v1.Control.queries:type_name -> custody.v1.EnvelopeQueries
 	3, // 2: custody.v1.Control.cosignatures:type_name -> custody.v1.SizedCosignature
-	4, // 3: custody.v1.Control.log_signature:type_name -> custody.v1.LogSignature
-	5, // 4: custody.v1.SizedCosignature.cosignature:type_name -> custody.v1.Cosignature
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 3: custody.v1.Control.log_signature:type_name -> custody.v1.LogSignature
+	5, // 4: custody.v1.Control.match_queries:type_name -> custody.v1.MatchQuery
+	6, // 5: custody.v1.Control.match_answers:type_name -> custody.v1.MatchAnswer
+	8, // 6: custody.v1.SizedCosignature.cosignature:type_name -> custody.v1.Cosignature
+	4, // 7: custody.v1.MatchQuery.question:type_name -> custody.v1.MatchQuestion
+	4, // 8: custody.v1.MatchAnswer.question:type_name -> custody.v1.MatchQuestion
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_mesh_proto_init() }
@@ -351,7 +587,7 @@ func file_mesh_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mesh_proto_rawDesc), len(file_mesh_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

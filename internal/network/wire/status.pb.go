@@ -50,8 +50,10 @@ type Heartbeat struct {
 	PartyRulesVersion uint32 `protobuf:"varint,13,opt,name=party_rules_version,json=partyRulesVersion,proto3" json:"party_rules_version,omitempty"`
 	// The version of the sender's program, for display only.
 	ProgramVersion string `protobuf:"bytes,14,opt,name=program_version,json=programVersion,proto3" json:"program_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The number of leading entries that the sender's own index does not cover. It is positive only at a joiner.
+	UnindexedSize uint64 `protobuf:"varint,15,opt,name=unindexed_size,json=unindexedSize,proto3" json:"unindexed_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -180,6 +182,13 @@ func (x *Heartbeat) GetProgramVersion() string {
 		return x.ProgramVersion
 	}
 	return ""
+}
+
+func (x *Heartbeat) GetUnindexedSize() uint64 {
+	if x != nil {
+		return x.UnindexedSize
+	}
+	return 0
 }
 
 // TreeHead is the log at the end of the block at a height.
@@ -415,7 +424,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\n" +
-	"custody.v1\"\xad\x04\n" +
+	"custody.v1\"\xd4\x04\n" +
 	"\tHeartbeat\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\x06R\n" +
 	"instanceId\x12\x19\n" +
@@ -432,7 +441,8 @@ const file_status_proto_rawDesc = "" +
 	"\rrules_version\x18\v \x01(\rR\frulesVersion\x126\n" +
 	"\x17supported_rules_version\x18\f \x01(\rR\x15supportedRulesVersion\x12.\n" +
 	"\x13party_rules_version\x18\r \x01(\rR\x11partyRulesVersion\x12'\n" +
-	"\x0fprogram_version\x18\x0e \x01(\tR\x0eprogramVersion\"J\n" +
+	"\x0fprogram_version\x18\x0e \x01(\tR\x0eprogramVersion\x12%\n" +
+	"\x0eunindexed_size\x18\x0f \x01(\x04R\runindexedSize\"J\n" +
 	"\bTreeHead\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x12\n" +

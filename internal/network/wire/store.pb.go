@@ -33,6 +33,7 @@ type StoreRequest struct {
 	//	*StoreRequest_Opening
 	//	*StoreRequest_Headers
 	//	*StoreRequest_Envelopes
+	//	*StoreRequest_MatchQuery
 	Body          isStoreRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -129,6 +130,15 @@ func (x *StoreRequest) GetEnvelopes() *EnvelopeRange {
 	return nil
 }
 
+func (x *StoreRequest) GetMatchQuery() *MatchQuery {
+	if x != nil {
+		if x, ok := x.Body.(*StoreRequest_MatchQuery); ok {
+			return x.MatchQuery
+		}
+	}
+	return nil
+}
+
 type isStoreRequest_Body interface {
 	isStoreRequest_Body()
 }
@@ -158,6 +168,11 @@ type StoreRequest_Envelopes struct {
 	Envelopes *EnvelopeRange `protobuf:"bytes,6,opt,name=envelopes,proto3,oneof"`
 }
 
+type StoreRequest_MatchQuery struct {
+	// A joiner asks this while it replays a stored block, before its control lane is served.
+	MatchQuery *MatchQuery `protobuf:"bytes,7,opt,name=match_query,json=matchQuery,proto3,oneof"`
+}
+
 func (*StoreRequest_ListSnapshots) isStoreRequest_Body() {}
 
 func (*StoreRequest_SnapshotPiece) isStoreRequest_Body() {}
@@ -169,6 +184,8 @@ func (*StoreRequest_Opening) isStoreRequest_Body() {}
 func (*StoreRequest_Headers) isStoreRequest_Body() {}
 
 func (*StoreRequest_Envelopes) isStoreRequest_Body() {}
+
+func (*StoreRequest_MatchQuery) isStoreRequest_Body() {}
 
 // HeaderRange asks for consecutive finalized blocks, without their envelopes.
 type HeaderRange struct {
@@ -462,8 +479,9 @@ type StoreResponse struct {
 	Frames [][]byte `protobuf:"bytes,6,rep,name=frames,proto3" json:"frames,omitempty"`
 	// With the snapshots: the highest block that the server has archived or has yet to fetch,
 	// and the height up to which it knows the blocks to be in its own or another archive.
-	LastAbsentHeight uint64 `protobuf:"varint,7,opt,name=last_absent_height,json=lastAbsentHeight,proto3" json:"last_absent_height,omitempty"`
-	ArchivedHeight   uint64 `protobuf:"varint,8,opt,name=archived_height,json=archivedHeight,proto3" json:"archived_height,omitempty"`
+	LastAbsentHeight uint64       `protobuf:"varint,7,opt,name=last_absent_height,json=lastAbsentHeight,proto3" json:"last_absent_height,omitempty"`
+	ArchivedHeight   uint64       `protobuf:"varint,8,opt,name=archived_height,json=archivedHeight,proto3" json:"archived_height,omitempty"`
+	MatchAnswer      *MatchAnswer `protobuf:"bytes,9,opt,name=match_answer,json=matchAnswer,proto3" json:"match_answer,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -552,6 +570,13 @@ func (x *StoreResponse) GetArchivedHeight() uint64 {
 		return x.ArchivedHeight
 	}
 	return 0
+}
+
+func (x *StoreResponse) GetMatchAnswer() *MatchAnswer {
+	if x != nil {
+		return x.MatchAnswer
+	}
+	return nil
 }
 
 type Header struct {
@@ -681,14 +706,17 @@ var File_store_proto protoreflect.FileDescriptor
 const file_store_proto_rawDesc = "" +
 	"\n" +
 	"\vstore.proto\x12\n" +
-	"custody.v1\"\xde\x02\n" +
+	"custody.v1\x1a\n" +
+	"mesh.proto\"\x99\x03\n" +
 	"\fStoreRequest\x12'\n" +
 	"\x0elist_snapshots\x18\x01 \x01(\bH\x00R\rlistSnapshots\x12B\n" +
 	"\x0esnapshot_piece\x18\x02 \x01(\v2\x19.custody.v1.SnapshotPieceH\x00R\rsnapshotPiece\x123\n" +
 	"\arecords\x18\x03 \x01(\v2\x17.custody.v1.RecordRangeH\x00R\arecords\x124\n" +
 	"\aopening\x18\x04 \x01(\v2\x18.custody.v1.OpeningQueryH\x00R\aopening\x123\n" +
 	"\aheaders\x18\x05 \x01(\v2\x17.custody.v1.HeaderRangeH\x00R\aheaders\x129\n" +
-	"\tenvelopes\x18\x06 \x01(\v2\x19.custody.v1.EnvelopeRangeH\x00R\tenvelopesB\x06\n" +
+	"\tenvelopes\x18\x06 \x01(\v2\x19.custody.v1.EnvelopeRangeH\x00R\tenvelopes\x129\n" +
+	"\vmatch_query\x18\a \x01(\v2\x16.custody.v1.MatchQueryH\x00R\n" +
+	"matchQueryB\x06\n" +
 	"\x04body\"Q\n" +
 	"\vHeaderRange\x12!\n" +
 	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x1f\n" +
@@ -707,7 +735,7 @@ const file_store_proto_rawDesc = "" +
 	"\fOpeningQuery\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\"\xab\x02\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"\xe7\x02\n" +
 	"\rStoreResponse\x127\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x19.custody.v1.SnapshotOfferR\tsnapshots\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x14\n" +
@@ -716,7 +744,8 @@ const file_store_proto_rawDesc = "" +
 	"\aheaders\x18\x05 \x03(\v2\x12.custody.v1.HeaderR\aheaders\x12\x16\n" +
 	"\x06frames\x18\x06 \x03(\fR\x06frames\x12,\n" +
 	"\x12last_absent_height\x18\a \x01(\x04R\x10lastAbsentHeight\x12'\n" +
-	"\x0farchived_height\x18\b \x01(\x04R\x0earchivedHeight\"@\n" +
+	"\x0farchived_height\x18\b \x01(\x04R\x0earchivedHeight\x12:\n" +
+	"\fmatch_answer\x18\t \x01(\v2\x17.custody.v1.MatchAnswerR\vmatchAnswer\"@\n" +
 	"\x06Header\x12\x14\n" +
 	"\x05block\x18\x01 \x01(\fR\x05block\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\"{\n" +
@@ -750,20 +779,24 @@ var file_store_proto_goTypes = []any{
 	(*StoreResponse)(nil), // 6: custody.v1.StoreResponse
 	(*Header)(nil),        // 7: custody.v1.Header
 	(*SnapshotOffer)(nil), // 8: custody.v1.SnapshotOffer
+	(*MatchQuery)(nil),    // 9: custody.v1.MatchQuery
+	(*MatchAnswer)(nil),   // 10: custody.v1.MatchAnswer
 }
 var file_store_proto_depIdxs = []int32{
-	3, // 0: custody.v1.StoreRequest.snapshot_piece:type_name -> custody.v1.SnapshotPiece
-	4, // 1: custody.v1.StoreRequest.records:type_name -> custody.v1.RecordRange
-	5, // 2: custody.v1.StoreRequest.opening:type_name -> custody.v1.OpeningQuery
-	1, // 3: custody.v1.StoreRequest.headers:type_name -> custody.v1.HeaderRange
-	2, // 4: custody.v1.StoreRequest.envelopes:type_name -> custody.v1.EnvelopeRange
-	8, // 5: custody.v1.StoreResponse.snapshots:type_name -> custody.v1.SnapshotOffer
-	7, // 6: custody.v1.StoreResponse.headers:type_name -> custody.v1.Header
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3,  // 0: custody.v1.StoreRequest.snapshot_piece:type_name -> custody.v1.SnapshotPiece
+	4,  // 1: custody.v1.StoreRequest.records:type_name -> custody.v1.RecordRange
+	5,  // 2: custody.v1.StoreRequest.opening:type_name -> custody.v1.OpeningQuery
+	1,  // 3: custody.v1.StoreRequest.headers:type_name -> custody.v1.HeaderRange
+	2,  // 4: custody.v1.StoreRequest.envelopes:type_name -> custody.v1.EnvelopeRange
+	9,  // 5: custody.v1.StoreRequest.match_query:type_name -> custody.v1.MatchQuery
+	8,  // 6: custody.v1.StoreResponse.snapshots:type_name -> custody.v1.SnapshotOffer
+	7,  // 7: custody.v1.StoreResponse.headers:type_name -> custody.v1.Header
+	10, // 8: custody.v1.StoreResponse.match_answer:type_name -> custody.v1.MatchAnswer
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -771,6 +804,7 @@ func file_store_proto_init() {
 	if File_store_proto != nil {
 		return
 	}
+	file_mesh_proto_init()
 	file_store_proto_msgTypes[0].OneofWrappers = []any{
 		(*StoreRequest_ListSnapshots)(nil),
 		(*StoreRequest_SnapshotPiece)(nil),
@@ -778,6 +812,7 @@ func file_store_proto_init() {
 		(*StoreRequest_Opening)(nil),
 		(*StoreRequest_Headers)(nil),
 		(*StoreRequest_Envelopes)(nil),
+		(*StoreRequest_MatchQuery)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -14,6 +14,8 @@ type Observation struct {
 	IsReachable, IsReady, IsStalled, IsDuplicated bool
 
 	SignerCount int
+	// UnindexedSize is the number of leading entries that the party's own index lacks. It is positive only for a joiner.
+	UnindexedSize uint64
 	// RulesVersion is the block version that the party has reached. SupportedRulesVersion is the
 	// highest that its replica knows, and PartyRulesVersion the highest that its signers know too.
 	RulesVersion, SupportedRulesVersion, PartyRulesVersion uint8

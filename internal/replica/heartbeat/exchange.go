@@ -36,6 +36,8 @@ type LocalState struct {
 	// IsReady is true if the replica has caught up and votes.
 	IsReady     bool
 	SignerCount int
+	// UnindexedSize is the number of leading entries that the own index lacks. It is positive only at a joiner.
+	UnindexedSize uint64
 	// BlockTimestampMS is the time of the last applied block.
 	BlockTimestampMS int64
 	// RulesVersion is the block version that the replica has reached. PartyRulesVersion is
@@ -218,7 +220,7 @@ func (e *Exchange) buildHeartbeat(now time.Time) *wire.Heartbeat {
 		SignerCount: uint32(e.local.SignerCount), ReachableParties: uint32(reachable), DuplicatedParties: uint32(duplicated),
 		Height: e.heads.lastHeight, BlockTimestampMs: e.local.BlockTimestampMS,
 		RulesVersion: uint32(e.local.RulesVersion), SupportedRulesVersion: protocol.MaxBlockVersion,
-		PartyRulesVersion: uint32(e.local.PartyRulesVersion), ProgramVersion: e.programVersion,
+		PartyRulesVersion: uint32(e.local.PartyRulesVersion), ProgramVersion: e.programVersion, UnindexedSize: e.local.UnindexedSize,
 	}
 }
 
@@ -244,6 +246,7 @@ func convertHeartbeat(heartbeat *wire.Heartbeat, receivedAt time.Time, isDuplica
 	return status.Observation{
 		IsReachable: true, IsReady: heartbeat.Ready, IsStalled: heartbeat.Stalled, IsDuplicated: isDuplicated,
 		SignerCount: int(heartbeat.SignerCount), ClockOffset: time.UnixMilli(heartbeat.ClockMs).Sub(receivedAt),
+		UnindexedSize:         heartbeat.UnindexedSize,
 		ReachableParties:      protocol.PartySet(heartbeat.ReachableParties),
 		RulesVersion:          protocol.DecodeRulesVersion(heartbeat.RulesVersion),
 		SupportedRulesVersion: protocol.DecodeRulesVersion(heartbeat.SupportedRulesVersion),
