@@ -35,7 +35,7 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t}
-	s := &Signer{gate: gate.New(1, gate.NewLogVerifier(testGenesis), share.NewStore()), logger: slog.New(slog.DiscardHandler), metrics: newMetrics(nil)}
+	s := &Signer{gate: gate.New(1, gate.NewLogVerifier(testGenesis), share.NewStore(protocol.Digest{})), logger: slog.New(slog.DiscardHandler), metrics: newMetrics(nil)}
 	f.scheduler = s.newScheduler(1, func(event *wire.SignerEvent) {
 		if result := event.GetResult(); result != nil {
 			f.results = append(f.results, result)

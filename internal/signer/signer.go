@@ -78,7 +78,7 @@ func New(config Config) (*Signer, error) {
 	if err != nil {
 		return nil, err
 	}
-	shares := share.NewStore()
+	shares := share.NewStore(config.Membership.ClusterID())
 	s := &Signer{
 		signerKey:      config.SignerKey,
 		identity:       identity,

@@ -53,9 +53,8 @@ type Key struct {
 // ComputeKeys sets Tweak and PublicKey of each key. Keys of any roots share vector lanes
 // and field inversions, so one call for many keys is several times as fast as a call for each.
 func ComputeKeys(keys []Key) {
-	var tweaks [groupSize]edwards25519.Scalar
-	var points [groupSize]curve.Point
-	var encodings [groupSize]curve.Affine
+	size := min(len(keys), groupSize)
+	tweaks, points, encodings := make([]edwards25519.Scalar, size), make([]curve.Point, size), make([]curve.Affine, size)
 	for group := range slices.Chunk(keys, groupSize) {
 		curve.HashToScalars(tweaks[:len(group)], func(buffer []byte, i int) []byte {
 			buffer = append(buffer, group[i].Root.hashPrefix...)

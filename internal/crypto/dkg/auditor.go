@@ -29,6 +29,8 @@ type Auditor struct {
 	recipients *protocol.Membership
 	// holderDigests holds the keys digest of the latest recipients of each public key.
 	holderDigests map[[32]byte]protocol.Digest
+	// rootPrefixes holds the prefix of each root, by public key.
+	rootPrefixes map[[32]byte]string
 }
 
 type auditedCeremony struct {
@@ -42,17 +44,21 @@ type auditedCeremony struct {
 func NewAuditor(membership *protocol.Membership) *Auditor {
 	return &Auditor{
 		membership: membership, recipients: membership, open: make(map[uint64]*auditedCeremony),
-		generatedKeys: make(map[string][32]byte), holderDigests: make(map[[32]byte]protocol.Digest),
+		generatedKeys: make(map[string][32]byte), holderDigests: make(map[[32]byte]protocol.Digest), rootPrefixes: make(map[[32]byte]string),
 	}
 }
 
 // NewAuditorAfter returns an Auditor that expects the log from a later entry, at which membership
-// holds publicKeys. It ignores the ceremonies that began earlier, and so accepts no key from them.
-func NewAuditorAfter(membership *protocol.Membership, publicKeys [][32]byte) *Auditor {
+// holds publicKeys and the roots of rootPrefixes. It ignores the ceremonies that began earlier, and so
+// accepts no key from them.
+func NewAuditorAfter(membership *protocol.Membership, publicKeys [][32]byte, rootPrefixes map[[32]byte]string) *Auditor {
 	a, holderDigest := NewAuditor(membership), membership.ComputeKeysDigest()
 	a.lastSkippedID = math.MaxUint64
 	for _, publicKey := range publicKeys {
 		a.holderDigests[publicKey] = holderDigest
+	}
+	for publicKey, prefix := range rootPrefixes {
+		a.holderDigests[publicKey], a.rootPrefixes[publicKey] = holderDigest, prefix
 	}
 	return a
 }
@@ -83,8 +89,8 @@ func (a *Auditor) Observe(data []byte) error {
 	return nil
 }
 
-// VerifyActivation checks the fields of a key activation entry (type 2). It
-// accepts each generated key once.
+// VerifyActivation checks the fields of a key activation entry (type 2), or those of a root
+// entry with PREFIX* as keyID. It accepts each generated key once.
 func (a *Auditor) VerifyActivation(keyID string, publicKey [32]byte) error {
 	generated, found := a.generatedKeys[keyID]
 	if !found {
@@ -178,6 +184,12 @@ func (a *Auditor) checkOutcome(c *auditedCeremony, outcome *Outcome, publicKeys 
 		if !bytes.Equal(publicKeys, c.Resharing.PublicKeys) {
 			return errors.New("resharing changes a public key")
 		}
+		for i := range c.GetKeyCount() {
+			publicKey := [32]byte(publicKeys[i*curve.CompressedSize:])
+			if expected := a.rootPrefixes[publicKey]; c.getRootPrefix(i) != expected {
+				return fmt.Errorf("resharing gives key %x the root prefix %q, expected %q", publicKey, c.getRootPrefix(i), expected)
+			}
+		}
 		return nil
 	}
 	if c.IsLogKey {
@@ -188,6 +200,9 @@ func (a *Auditor) checkOutcome(c *auditedCeremony, outcome *Outcome, publicKeys 
 	}
 	for i, keyID := range c.KeyIDs {
 		a.generatedKeys[keyID] = [32]byte(publicKeys[i*curve.CompressedSize:])
+		if prefix := c.getRootPrefix(i); prefix != "" {
+			a.rootPrefixes[a.generatedKeys[keyID]] = prefix
+		}
 	}
 	return nil
 }

@@ -24,6 +24,9 @@ const (
 	maxAccusers = protocol.MaxFaulty
 
 	formatVersion = 1
+	// rootStartVersion is that of a start entry that names a root key. A program that does
+	// not know roots cannot parse it, and so never takes a root for a payout key.
+	rootStartVersion = 2
 )
 
 // Ceremony holds the parameters of one run of the protocol, from its start entry.
@@ -32,7 +35,7 @@ type Ceremony struct {
 	// Epoch is 0 for key generation, and otherwise the epoch of the recipients.
 	Epoch    uint32
 	IsLogKey bool
-	// KeyIDs is empty for the log key and in a resharing.
+	// KeyIDs is empty for the log key and in a resharing. It has PREFIX* for the root of a namespace.
 	KeyIDs []string
 	// Resharing is nil for key generation.
 	Resharing *Resharing `json:",omitempty"`
@@ -50,6 +53,28 @@ func (c *Ceremony) GetKeyCount() int {
 		return len(c.Resharing.PublicKeys) / curve.CompressedSize
 	}
 	return len(c.KeyIDs)
+}
+
+// getRootPrefix returns the prefix of the namespace whose root is the key at index, or "".
+func (c *Ceremony) getRootPrefix(index int) string {
+	if c.Resharing != nil && c.Resharing.RootPrefixes != nil {
+		return c.Resharing.RootPrefixes[index]
+	}
+	if index < len(c.KeyIDs) {
+		if prefix, isRoot := protocol.CutNamespace(c.KeyIDs[index]); isRoot {
+			return prefix
+		}
+	}
+	return ""
+}
+
+func (c *Ceremony) getStartVersion() uint8 {
+	for index := range c.GetKeyCount() {
+		if c.getRootPrefix(index) != "" {
+			return rootStartVersion
+		}
+	}
+	return formatVersion
 }
 
 // GetThreshold returns the number of shares that a signature needs.

@@ -120,7 +120,8 @@ func encodeDecision[T fixedFields](entryType EntryType, timestampMS, ceremonyID 
 }
 
 func encodeStart(timestampMS uint64, c *Ceremony) []byte {
-	entry := encodeDecision(TypeStart, timestampMS, c.ID, startFields{c.Epoch, uint8(c.GetThreshold())})
+	entry := appendFields(encodeEntryHeader(TypeStart, timestampMS), decisionHeader{c.getStartVersion(), c.ID})
+	entry = appendFields(entry, startFields{c.Epoch, uint8(c.GetThreshold())})
 	if c.Resharing != nil {
 		return c.Resharing.appendTo(entry)
 	}
@@ -172,14 +173,14 @@ func ParseEntry(membership *protocol.Membership, data []byte) (*Entry, error) {
 	}
 
 	var header decisionHeader
-	if !readFields(&input, &header) || header.Version != formatVersion {
+	if !readFields(&input, &header) || header.Version != formatVersion && entry.Type != TypeStart {
 		return nil, fmt.Errorf("%v entry is truncated or has version %d, expected %d", entry.Type, header.Version, formatVersion)
 	}
 	entry.CeremonyID = header.CeremonyID
 	isValid := false
 	switch entry.Type {
 	case TypeStart:
-		ceremony, err := parseStart(&input)
+		ceremony, err := parseStart(&input, header.Version)
 		if err != nil {
 			return nil, fmt.Errorf("start of ceremony %d: %w", entry.CeremonyID, err)
 		}
@@ -202,7 +203,7 @@ func ParseEntry(membership *protocol.Membership, data []byte) (*Entry, error) {
 	return entry, nil
 }
 
-func parseStart(input *cryptobyte.String) (*Ceremony, error) {
+func parseStart(input *cryptobyte.String, version uint8) (*Ceremony, error) {
 	var fields startFields
 	if !readFields(input, &fields) {
 		return nil, errors.New("entry is truncated")
@@ -211,7 +212,7 @@ func parseStart(input *cryptobyte.String) (*Ceremony, error) {
 	if c.Epoch > 0 {
 		var err error
 		c.IsLogKey = fields.Threshold == protocol.LogThreshold
-		if c.Resharing, err = parseResharing(input, c.IsLogKey); err != nil {
+		if c.Resharing, err = parseResharing(input, c.IsLogKey, version == rootStartVersion); err != nil {
 			return nil, err
 		}
 	}
@@ -221,6 +222,9 @@ func parseStart(input *cryptobyte.String) (*Ceremony, error) {
 			return nil, fmt.Errorf("key IDs are truncated or more than %d", MaxCeremonyKeys)
 		}
 		c.KeyIDs = append(c.KeyIDs, string(keyID))
+	}
+	if version != c.getStartVersion() {
+		return nil, fmt.Errorf("entry has version %d, expected %d", version, c.getStartVersion())
 	}
 	if int(fields.Threshold) != c.GetThreshold() {
 		return nil, fmt.Errorf("threshold is %d, expected %d", fields.Threshold, c.GetThreshold())

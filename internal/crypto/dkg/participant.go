@@ -21,6 +21,8 @@ import (
 type Share struct {
 	frost.KeyShare
 	IsLogKey bool
+	// RootPrefix is not empty for the root key of the namespace with that prefix.
+	RootPrefix string
 }
 
 // Participant is one signer's side of the ceremonies. Its whole state follows
@@ -245,7 +247,7 @@ func (p *Participant) observeActivation(c *openCeremony, entry *Entry, commitmen
 	}
 	shares := make([]Share, len(keyShares))
 	for i := range shares {
-		shares[i], p.commitments[keys[i].PublicKey] = Share{keyShares[i], c.IsLogKey}, keys[i].Commitments
+		shares[i], p.commitments[keys[i].PublicKey] = Share{keyShares[i], c.IsLogKey, c.getRootPrefix(i)}, keys[i].Commitments
 	}
 	return shares, nil
 }

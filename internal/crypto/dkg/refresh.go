@@ -30,9 +30,12 @@ type refresh struct {
 	SwitchTimeMS uint64
 }
 
-// StartRefresh reshares the log key and the payout keys, which are grouped by their
-// holders, to next. It aborts all open ceremonies; key generation waits in its queue.
-func (r *Registry) StartRefresh(timestampMS uint64, next *protocol.Membership, logKey frost.GroupKey, payoutKeys map[protocol.PartySet][]frost.GroupKey) (effects Effects) {
+// StartRefresh reshares the log key and the payout and root keys, which are grouped by their
+// holders, to next. rootPrefixes has the prefix of each root, by public key. It aborts all open
+// ceremonies; key generation waits in its queue.
+func (r *Registry) StartRefresh(timestampMS uint64, next *protocol.Membership, logKey frost.GroupKey,
+	payoutKeys map[protocol.PartySet][]frost.GroupKey, rootPrefixes map[[32]byte]string,
+) (effects Effects) {
 	r.abortAllCeremonies(timestampMS, &effects)
 	header := ResharingHeader{DealersDigest: r.membership.ComputeKeysDigest(), TotalKeyCount: 1}
 	for _, keys := range payoutKeys {
@@ -42,7 +45,7 @@ func (r *Registry) StartRefresh(timestampMS uint64, next *protocol.Membership, l
 	queueKeys := func(keys []frost.GroupKey, holders protocol.PartySet, isLogKey bool) {
 		publicKeys, commitments := splitResult(encodeResult(keys))
 		header.CommitmentsDigest, header.Holders = sha256.Sum256(commitments), holders
-		resharing := &Resharing{header, next.MarshalIdentity(), slices.Clone(publicKeys)}
+		resharing := &Resharing{header, next.MarshalIdentity(), slices.Clone(publicKeys), listRootPrefixes(keys, rootPrefixes)}
 		r.state.Refresh.Queue = append(r.state.Refresh.Queue, Ceremony{Epoch: next.Epoch, IsLogKey: isLogKey, Resharing: resharing})
 	}
 	queueKeys([]frost.GroupKey{logKey}, protocol.AllParties, true)
@@ -53,6 +56,17 @@ func (r *Registry) StartRefresh(timestampMS uint64, next *protocol.Membership, l
 	}
 	r.startQueuedCeremonies(timestampMS, &effects)
 	return effects
+}
+
+func listRootPrefixes(keys []frost.GroupKey, rootPrefixes map[[32]byte]string) []string {
+	prefixes := make([]string, len(keys))
+	for i := range keys {
+		prefixes[i] = rootPrefixes[keys[i].PublicKey]
+	}
+	if slices.Max(prefixes) == "" {
+		return nil
+	}
+	return prefixes
 }
 
 // CancelRefresh abandons the refresh, if there is one.

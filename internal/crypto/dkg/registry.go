@@ -11,7 +11,7 @@ import (
 )
 
 // Effects is what the state machine must do after a call to the Registry: log
-// Records in order, then one key activation entry for each activated payout key.
+// Records in order, then one key activation entry or root entry for each activated key.
 type Effects struct {
 	Records       []Record
 	Activations   []Activation
@@ -82,11 +82,11 @@ func NewRegistry(membership *protocol.Membership) *Registry {
 	return &Registry{membership: membership, state: state, pendingKeyIDs: make(map[string]bool)}
 }
 
-// CreateKeys queues the generation of payout keys. The caller passes valid names
+// CreateKeys queues the generation of payout keys and roots. The caller passes valid names
 // that are not active yet; CreateKeys skips an invalid or a pending one.
 func (r *Registry) CreateKeys(timestampMS uint64, keyIDs []string) (effects Effects) {
 	for _, keyID := range keyIDs {
-		if !r.pendingKeyIDs[keyID] && protocol.ValidateName("key_id", keyID) == nil {
+		if !r.pendingKeyIDs[keyID] && protocol.ValidateKeyName(keyID) == nil {
 			r.pendingKeyIDs[keyID] = true
 			r.state.Queue = append(r.state.Queue, keyID)
 		}

@@ -20,6 +20,9 @@ type Resharing struct {
 	// Recipients is the identity of the next membership.
 	Recipients []byte
 	PublicKeys []byte
+	// RootPrefixes is nil unless a key is a root. It then has, for each key, the prefix
+	// of its namespace or "". A new signer reads no earlier entry that would tell it.
+	RootPrefixes []string `json:",omitempty"`
 }
 
 // ResharingHeader is the part of a Resharing that has a fixed size.
@@ -35,20 +38,37 @@ type ResharingHeader struct {
 func (r *Resharing) appendTo(entry []byte) []byte {
 	builder := cryptobyte.NewBuilder(appendFields(entry, r.ResharingHeader))
 	builder.AddUint16LengthPrefixed(func(child *cryptobyte.Builder) { child.AddBytes(r.Recipients) })
+	if r.RootPrefixes != nil {
+		builder.AddUint16LengthPrefixed(func(list *cryptobyte.Builder) {
+			for _, prefix := range r.RootPrefixes {
+				list.AddUint8LengthPrefixed(func(child *cryptobyte.Builder) { child.AddBytes([]byte(prefix)) })
+			}
+		})
+	}
 	return append(builder.BytesOrPanic(), r.PublicKeys...)
 }
 
 // parseResharing does not retain input.
-func parseResharing(input *cryptobyte.String, isLogKey bool) (*Resharing, error) {
+func parseResharing(input *cryptobyte.String, isLogKey, hasRoots bool) (*Resharing, error) {
 	r := new(Resharing)
-	var recipients cryptobyte.String
-	if !readFields(input, &r.ResharingHeader) || !input.ReadUint16LengthPrefixed(&recipients) {
+	var recipients, prefixes cryptobyte.String
+	if !readFields(input, &r.ResharingHeader) || !input.ReadUint16LengthPrefixed(&recipients) || hasRoots && !input.ReadUint16LengthPrefixed(&prefixes) {
 		return nil, errors.New("entry is truncated")
 	}
 	r.Recipients, r.PublicKeys, *input = bytes.Clone(recipients), bytes.Clone(*input), nil
 	keyCount := len(r.PublicKeys) / curve.CompressedSize
 	if len(r.PublicKeys)%curve.CompressedSize != 0 || keyCount == 0 || keyCount > MaxCeremonyKeys || isLogKey && keyCount > 1 {
 		return nil, fmt.Errorf("got %d bytes of public keys, expected the log key or 1 to %d payout keys", len(r.PublicKeys), MaxCeremonyKeys)
+	}
+	for !prefixes.Empty() {
+		var prefix cryptobyte.String
+		if !prefixes.ReadUint8LengthPrefixed(&prefix) {
+			return nil, errors.New("root prefixes are truncated")
+		}
+		r.RootPrefixes = append(r.RootPrefixes, string(prefix))
+	}
+	if hasRoots && (isLogKey || len(r.RootPrefixes) != keyCount) {
+		return nil, fmt.Errorf("got %d root prefixes for %d keys, or one for the log key", len(r.RootPrefixes), keyCount)
 	}
 	_, err := protocol.ParseIdentity(r.Recipients)
 	return r, err

@@ -37,7 +37,7 @@ func UnmarshalRegistry(membership *protocol.Membership, data []byte) (*Registry,
 		keyIDs = append(keyIDs, t.KeyIDs...)
 	}
 	for _, keyID := range keyIDs {
-		if err := protocol.ValidateName("key_id", keyID); err != nil {
+		if err := protocol.ValidateKeyName(keyID); err != nil {
 			return nil, fmt.Errorf("ceremony registry: %w", err)
 		}
 		r.pendingKeyIDs[keyID] = true

@@ -46,7 +46,7 @@ func (m *Machine) restartRefresh(origin location, abandoned *protocol.Membership
 			holders := m.holders[key.ceremonyID]
 			keysByHolders[holders] = append(keysByHolders[holders], key.groupKey)
 		}
-		effects = m.registry.StartRefresh(m.timestampMS, pending, *m.logKey, keysByHolders)
+		effects = m.registry.StartRefresh(m.timestampMS, pending, *m.logKey, keysByHolders, nil)
 	}
 	m.mutex.Unlock()
 	return m.applyEffects(origin, effects)

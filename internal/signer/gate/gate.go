@@ -123,27 +123,37 @@ func (g *Gate) signPayouts(job *Job, evidence *wire.JobEvidence, nonces []*frost
 	if err := g.log.VerifyInclusion(evidence.Checkpoint, evidence.Indexes, evidence.Entries, evidence.Proof); err != nil {
 		return nil, err
 	}
-	shares := make([]byte, 0, itemCount*frost.ShareSize)
+	items, keys := make([]int, itemCount), newKeySelection(g.shares, itemCount)
 	for i, offset := range evidence.NonceOffsets {
 		item, found := slices.BinarySearch(job.nonceOffsets, offset)
 		if !found {
 			return nil, fmt.Errorf("the job has no item with nonce offset %d", offset)
 		}
 		salt := evidence.Salts[i*protocol.SaltSize:][:protocol.SaltSize]
-		secret, err := g.authorizePayout(evidence.Entries[i], salt, job.publicKeys[item], job.messages[item])
+		keyID, err := authorizePayout(evidence.Entries[i], salt, job.publicKeys[item], job.messages[item])
+		if err == nil {
+			err = keys.addKey(keyID, &job.publicKeys[item])
+		}
 		if err != nil {
 			return nil, fmt.Errorf("entry %d: %w", evidence.Indexes[i], err)
 		}
-		if shares, err = job.prepared[item].AppendShare(shares, secret, nonces[offset]); err != nil {
+		items[i] = item
+	}
+	secrets, err := keys.verifyDerivations()
+	if err != nil {
+		return nil, err
+	}
+	shares := make([]byte, 0, itemCount*frost.ShareSize)
+	for i, offset := range evidence.NonceOffsets {
+		if shares, err = secrets[i].appendShare(shares, &job.prepared[items[i]], nonces[offset]); err != nil {
 			return nil, err
 		}
 	}
 	return shares, nil
 }
 
-// authorizePayout returns the share of publicKey if loggedEntry is a request to
-// sign message with that key.
-func (g *Gate) authorizePayout(loggedEntry, salt []byte, publicKey [publicKeySize]byte, message []byte) (*[32]byte, error) {
+// authorizePayout returns the logged key ID if loggedEntry is a request to sign message with publicKey.
+func authorizePayout(loggedEntry, salt []byte, publicKey [publicKeySize]byte, message []byte) (keyID []byte, err error) {
 	entry, err := receipt.ParseRequestEntry(loggedEntry) // It accepts type 1 only.
 	switch {
 	case err != nil:
@@ -153,11 +163,7 @@ func (g *Gate) authorizePayout(loggedEntry, salt []byte, publicKey [publicKeySiz
 	case len(message) == 0 || receipt.ComputeCommitment(salt, message) != entry.Commitment:
 		return nil, errors.New("its commitment does not match the salt and the job's message")
 	}
-	secret := g.shares.FindPayoutSecret(publicKey)
-	if secret == nil {
-		return nil, fmt.Errorf("%w of its key", ErrNoShare)
-	}
-	return secret, nil
+	return entry.KeyID, nil
 }
 
 func (g *Gate) signCheckpoint(job *Job, checkpoint *wire.Checkpoint, nonces []*frost.Nonce) ([]byte, error) {

@@ -47,10 +47,11 @@ type attempt struct {
 
 // newAttempt returns a valid attempt for a logged payout.
 func newAttempt(t *testing.T) *attempt {
-	shares := share.NewStore()
+	shares := share.NewStore(clusterID)
 	t.Cleanup(shares.Release)
 	assert.RequireValue(shares.AddShares([]dkg.Share{
 		{KeyShare: payoutShares[self-1]}, {KeyShare: otherShares[self-1]}, {KeyShare: logShares[self-1], IsLogKey: true},
+		{KeyShare: rootShares[self-1], RootPrefix: "merchant-"},
 	}))
 	a := &attempt{
 		log: relaytest.NewLog(t, 0), nonces: nonce.NewStore(1, []byte("secret")),

@@ -4,7 +4,9 @@ package share
 import (
 	"sync"
 
+	"github.com/purlane/custody/internal/crypto/derive"
 	"github.com/purlane/custody/internal/crypto/dkg"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/signer/locked"
 )
 
@@ -14,18 +16,30 @@ const secretsPerSlab = 2048
 // Store is safe for concurrent use. Only the 32-byte secrets are in locked
 // memory, and none changes before Release.
 type Store struct {
+	clusterID protocol.Digest
+
 	mutex  sync.RWMutex // guards the fields below
 	slabs  []*locked.Array[[32]byte]
 	unused [][32]byte // the rest of the last slab
 	// payoutSecrets is indexed by public key. It never holds the log key, so no
 	// request entry can make that key sign.
 	payoutSecrets map[[32]byte]*[32]byte
-	logPublicKey  [32]byte
-	logSecret     *[32]byte
+	// roots is separate for the same reason.
+	roots        protocol.PrefixMap[*Root]
+	logPublicKey [32]byte
+	logSecret    *[32]byte
 }
 
-// NewStore returns an empty store.
-func NewStore() *Store { return &Store{payoutSecrets: make(map[[32]byte]*[32]byte)} }
+// Root is the root key of a namespace, with this party's share. The caller must not copy Secret.
+type Root struct {
+	*derive.Root
+	Secret *[32]byte
+}
+
+// NewStore returns an empty store for the cluster.
+func NewStore(clusterID protocol.Digest) *Store {
+	return &Store{clusterID: clusterID, payoutSecrets: make(map[[32]byte]*[32]byte)}
+}
 
 // AddShares copies shares into locked memory and zeroes them. It returns the
 // number of payout keys in the store.
@@ -44,9 +58,16 @@ func (s *Store) AddShares(shares []dkg.Share) (int, error) {
 		secret := &s.unused[0]
 		s.unused = s.unused[1:]
 		*secret = shares[i].Secret
-		if shares[i].IsLogKey {
+		switch {
+		case shares[i].IsLogKey:
 			s.logPublicKey, s.logSecret = shares[i].PublicKey, secret
-		} else {
+		case shares[i].RootPrefix != "":
+			root, err := derive.NewRoot(s.clusterID, shares[i].PublicKey)
+			if err != nil {
+				return 0, err
+			}
+			s.roots = s.roots.With(shares[i].RootPrefix, &Root{root, secret})
+		default:
 			s.payoutSecrets[shares[i].PublicKey] = secret
 		}
 	}
@@ -58,6 +79,13 @@ func (s *Store) FindPayoutSecret(publicKey [32]byte) *[32]byte {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.payoutSecrets[publicKey]
+}
+
+// GetRoots returns the roots so far, by prefix.
+func (s *Store) GetRoots() protocol.PrefixMap[*Root] {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.roots
 }
 
 // FindLogSecret returns the log key and its share, or nil. The caller must not copy secret.
@@ -72,6 +100,11 @@ func (s *Store) FindSecret(publicKey [32]byte, isLogKey bool) *[32]byte {
 	if logKey, secret := s.FindLogSecret(); isLogKey && logKey == publicKey {
 		return secret
 	}
+	for _, root := range s.GetRoots().IterateAll() {
+		if root.PublicKey == publicKey {
+			return root.Secret
+		}
+	}
 	return s.FindPayoutSecret(publicKey)
 }
 
@@ -82,6 +115,6 @@ func (s *Store) Release() {
 	for _, slab := range s.slabs {
 		slab.Release()
 	}
-	s.slabs, s.unused, s.logSecret = nil, nil, nil
+	s.slabs, s.unused, s.logSecret, s.roots = nil, nil, nil, protocol.PrefixMap[*Root]{}
 	clear(s.payoutSecrets)
 }

@@ -136,5 +136,5 @@ func (c *checker) endPrefix(firstIndex uint64) {
 	for _, chain := range c.chains {
 		publicKeys = append(publicKeys, chain.publicKey)
 	}
-	c.firstIndex, c.ceremonies = firstIndex, dkg.NewAuditorAfter(c.governance.GetLedger().GetMembership(), publicKeys)
+	c.firstIndex, c.ceremonies = firstIndex, dkg.NewAuditorAfter(c.governance.GetLedger().GetMembership(), publicKeys, nil)
 }
