@@ -41,6 +41,7 @@ type commandLine struct {
 	Reconcile reconcileCommand `cmd:"" group:"payouts" help:"Compare receipts with a day or a range of the log, and total them."`
 
 	// Commands of the group "log".
+	Lookup   lookupCommand   `cmd:"" group:"log" help:"Prove that a request ID is logged, cancelled, void or absent."`
 	Audit    auditCommand    `cmd:"" group:"log" help:"Download the whole log and check it."`
 	Monitor  monitorCommand  `cmd:"" group:"log" help:"Follow the log, and optionally some keys, and report forks."`
 	Evidence evidenceCommand `cmd:"" group:"log" help:"Check a monitor's evidence of a fork, offline."`
@@ -71,7 +72,7 @@ var commandGroups = kong.Groups{
 var serverCommands = []string{"replica", "signer", "gateway"}
 
 // decidingCommands give exit code 2 a meaning.
-var decidingCommands = []string{"bank", "cancel", "reconcile"}
+var decidingCommands = []string{"bank", "cancel", "lookup", "reconcile"}
 
 // negativeResult is a definitive answer that a script must not take for success.
 type negativeResult string

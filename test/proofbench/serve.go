@@ -51,6 +51,7 @@ func (fixedSource) FindKey(string) (logserver.Key, bool)          { return logse
 func (fixedSource) DescribeKeyAccess(string) governance.KeyAccess { return governance.KeyAccess{} }
 func (fixedSource) ListVoids() governance.Voids                   { return governance.Voids{} }
 func (fixedSource) SignProposalList(uint64) cosign.ProposalList   { return cosign.ProposalList{} }
+func (fixedSource) SignAbsence(uint64, string) cosign.Absence     { return cosign.Absence{} }
 func (fixedSource) SignSummary(uint64) governance.Summary         { return governance.Summary{} }
 func (fixedSource) ListKeys(int, int) []logserver.Key             { return nil }
 

@@ -75,6 +75,8 @@ func (*testSource) ListVoids() governance.Voids { return governance.Voids{} }
 
 func (*testSource) SignProposalList(uint64) cosign.ProposalList { return cosign.ProposalList{} }
 
+func (*testSource) SignAbsence(uint64, string) cosign.Absence { return cosign.Absence{} }
+
 func (*testSource) SignSummary(uint64) governance.Summary { return governance.Summary{} }
 
 func (*testSource) SignSizeStatement(cosign.Challenge) cosign.SizeStatement {

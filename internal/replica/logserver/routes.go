@@ -36,6 +36,7 @@ var routes = []route{
 	{path: "/heads/", cost: tileCost, handle: (*view).serveKeyHeads},
 	{path: "/entry/", cost: baseCost, handle: (*view).serveEntry},
 	{path: "/lookup/request/", cost: tileCost, needsCurrentState: true, handle: (*view).serveRequestLookup},
+	{path: "/absence/", cost: tileCost, needsCurrentState: true, handle: (*view).serveAbsence},
 	{path: "/lookup/key/", cost: tileCost, needsCurrentState: true, handle: (*view).serveKeyLookup},
 	{path: "/lookup/voids", cost: tileCost, needsCurrentState: true, handle: (*view).serveVoidList},
 	{path: "/keys", cost: keyListCost, needsCurrentState: true, handle: (*view).serveKeyList},

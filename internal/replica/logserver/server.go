@@ -64,6 +64,8 @@ type Source interface {
 	SignProposalList(size uint64) cosign.ProposalList
 	// SignSummary describes the applied blocks, which include all entries below size.
 	SignSummary(size uint64) governance.Summary
+	// SignAbsence signs without a check.
+	SignAbsence(size uint64, requestID string) cosign.Absence
 	// SignSizeStatement states the size of the whole tree, published or not.
 	SignSizeStatement(challenge cosign.Challenge) cosign.SizeStatement
 }

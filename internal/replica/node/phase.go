@@ -109,6 +109,10 @@ func (p *phase) SignSummary(size uint64) governance.Summary {
 	return governance.SignSummary(p.configuration.CosignerKey, p.configuration.Membership.Origin, size, summary)
 }
 
+func (p *phase) SignAbsence(size uint64, requestID string) cosign.Absence {
+	return cosign.SignAbsence(p.configuration.CosignerKey, p.configuration.Membership.Origin, size, requestID)
+}
+
 func (p *phase) SignSizeStatement(challenge cosign.Challenge) cosign.SizeStatement {
 	membership := p.configuration.Membership
 	return cosign.SignSizeStatement(p.configuration.CosignerKey, membership.Origin, challenge, p.store.GetSize(), membership.Epoch, time.Now().UnixMilli())

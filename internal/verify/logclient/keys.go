@@ -7,9 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net/url"
 	"slices"
-	"strings"
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
@@ -34,8 +32,7 @@ type KeyProof struct {
 // FetchKeyProof returns the verified activation of keyID. The log has no proofs
 // of absence, so an error does not show that the key does not exist.
 func (c *Client) FetchKeyProof(ctx context.Context, keyID string) (KeyProof, error) {
-	// Dots are escaped because "." and ".." are valid IDs.
-	path := "/lookup/key/" + strings.ReplaceAll(url.PathEscape(keyID), ".", "%2E")
+	path := "/lookup/key/" + escapeID(keyID)
 	return fetchFromAny(ctx, c, Sources{}, func(ctx context.Context, source *party) (KeyProof, error) {
 		body, err := c.fetchPath(ctx, source, path, maxLookupResponseSize)
 		if err != nil {
@@ -46,23 +43,14 @@ func (c *Client) FetchKeyProof(ctx context.Context, keyID string) (KeyProof, err
 }
 
 func (c *Client) verifyKeyLookup(body []byte, keyID string) (KeyProof, error) {
-	var response struct {
-		Activation struct {
-			Entry []byte
-			Proof receipt.Proof
-		}
-	}
+	var response struct{ Activation ProvenEntry }
 	if err := json.Unmarshal(body, &response); err != nil {
 		return KeyProof{}, markInvalid(err)
 	}
-	entry, proof := response.Activation.Entry, response.Activation.Proof
-	checkpoint, err := c.VerifyCheckpoint(proof.Checkpoint)
-	if err != nil {
+	if err := c.verifyEntry(&response.Activation); err != nil {
 		return KeyProof{}, err
 	}
-	if err := checkpoint.VerifyInclusion(proof.Index, receipt.HashLeaf(entry), proof.Hashes); err != nil {
-		return KeyProof{}, markInvalid(err)
-	}
+	entry, proof := response.Activation.Entry, response.Activation.Proof
 	publicKey, err := parseActivatedKey(entry, keyID)
 	return KeyProof{keyID, publicKey, entry, proof}, markInvalid(err)
 }

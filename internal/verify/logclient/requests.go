@@ -15,15 +15,17 @@ import (
 // FindRequest returns the proven request entry of requestID, or nil if the log has none. Nil
 // is what at least three parties say, of which one is honest, so it never permits a reissue.
 func (c *Client) FindRequest(ctx context.Context, requestID string) (*ChainEntry, error) {
-	path := "/lookup/request/" + strings.ReplaceAll(url.PathEscape(requestID), ".", "%2E")
 	lookUpRequest := func(ctx context.Context, source *party) (*ChainEntry, error) {
-		body, err := c.fetchPath(ctx, source, path, maxLookupResponseSize)
+		owner, err := c.fetchOwner(ctx, source, requestID)
 		if errors.Is(err, ErrNotFound) {
 			return nil, nil
 		} else if err != nil {
 			return nil, err
 		}
-		return c.verifyRequestLookup(body, requestID)
+		if owner.Entry[0] != receipt.TypeRequest || string(receipt.ParseRequestID(owner.Entry)) != requestID {
+			return nil, nil
+		}
+		return &ChainEntry{Index: owner.Proof.Index, Data: owner.Entry}, nil
 	}
 	// One proof suffices, and a poll would wait for each party that has stopped.
 	if entry, err := fetchFromAny(ctx, c, Sources{}, lookUpRequest); err == nil && entry != nil {
@@ -44,26 +46,35 @@ func (c *Client) FindRequest(ctx context.Context, requestID string) (*ChainEntry
 	return nil, nil
 }
 
-// verifyRequestLookup returns nil if body proves another entry than a request of requestID, for
-// example its cancellation.
-func (c *Client) verifyRequestLookup(body []byte, requestID string) (*ChainEntry, error) {
-	var response struct {
-		Entry []byte
-		Proof receipt.Proof
+// ProvenEntry is a log entry with its inclusion proof.
+type ProvenEntry struct {
+	Entry []byte
+	Proof receipt.Proof
+}
+
+func (c *Client) verifyEntry(proven *ProvenEntry) error {
+	checkpoint, err := c.VerifyCheckpoint(proven.Proof.Checkpoint)
+	if err != nil {
+		return err
 	}
-	if err := json.Unmarshal(body, &response); err != nil {
-		return nil, markInvalid(err)
-	}
-	checkpoint, err := c.VerifyCheckpoint(response.Proof.Checkpoint)
+	return markInvalid(checkpoint.VerifyInclusion(proven.Proof.Index, receipt.HashLeaf(proven.Entry), proven.Proof.Hashes))
+}
+
+// escapeID also escapes dots, because "." and ".." are valid IDs.
+func escapeID(id string) string { return strings.ReplaceAll(url.PathEscape(id), ".", "%2E") }
+
+// fetchOwner returns the verified request or cancellation entry that has some spelling of requestID.
+func (c *Client) fetchOwner(ctx context.Context, source *party, requestID string) (*ProvenEntry, error) {
+	body, err := c.fetchPath(ctx, source, "/lookup/request/"+escapeID(requestID), maxLookupResponseSize)
 	if err != nil {
 		return nil, err
 	}
-	if err := checkpoint.VerifyInclusion(response.Proof.Index, receipt.HashLeaf(response.Entry), response.Proof.Hashes); err != nil {
+	owner := new(ProvenEntry)
+	if err := json.Unmarshal(body, owner); err != nil {
 		return nil, markInvalid(err)
 	}
-	entry, err := receipt.ParseRequestEntry(response.Entry)
-	if err != nil || string(entry.RequestID) != requestID {
-		return nil, nil //nolint:nilerr // The entry is proven, and of another type.
+	if loggedID := string(receipt.ParseRequestID(owner.Entry)); loggedID == "" || receipt.CanonicalizeRequestID(loggedID) != receipt.CanonicalizeRequestID(requestID) {
+		return nil, fmt.Errorf("%w: the entry has request_id %q, expected %q", ErrInvalid, loggedID, requestID)
 	}
-	return &ChainEntry{Index: response.Proof.Index, Data: response.Entry}, nil
+	return owner, c.verifyEntry(owner)
 }

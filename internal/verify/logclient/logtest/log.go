@@ -292,6 +292,10 @@ func (s viewSource) SignSummary(size uint64) governance.Summary {
 	return governance.SignSummary(s.view.log.cluster.Secrets(s.party).CosignerKey, s.view.Origin, size, summary)
 }
 
+func (s viewSource) SignAbsence(size uint64, requestID string) cosign.Absence {
+	return cosign.SignAbsence(s.view.log.cluster.Secrets(s.party).CosignerKey, s.view.Origin, size, requestID)
+}
+
 func (s viewSource) SignSizeStatement(challenge cosign.Challenge) cosign.SizeStatement {
 	return cosign.SignSizeStatement(s.view.log.cluster.Secrets(s.party).CosignerKey, s.view.Origin, challenge, s.view.Size, s.view.Epoch, time.Now().UnixMilli())
 }
