@@ -156,7 +156,7 @@ func (c *chainStore) restoreBlocks(begin, end uint64) (parent protocol.Digest, e
 		}
 		for end > gapBegin {
 			count := min(end-gapBegin, (end-1)%blocksPerRange+1)
-			count, expected, err = c.fetchBlocks(RecordRange{TableBlocks, end - 1, count}, expected)
+			count, expected, err = c.fetchBlocks(RecordRange{Table: TableBlocks, First: end - 1, Count: count}, expected)
 			if err != nil {
 				return parent, fmt.Errorf("fetch block %d: %w", end-1, err)
 			}
@@ -182,7 +182,7 @@ func findGapBegin(reader recordReader, begin, end uint64) uint64 {
 // expected. It returns their number and the digest of the next lower block.
 func (c *chainStore) fetchBlocks(requested RecordRange, expected protocol.Digest) (count uint64, parent protocol.Digest, err error) {
 	var ascending [][]byte
-	_, err = c.peers.FetchRecords(c.ctx, requested, func(records [][]byte) error {
+	_, err = c.fetchRecords(c.ctx, ReachBackground, requested, func(records [][]byte) error {
 		if c.isUnprovenMismatch(records[0], requested.First, expected) {
 			return ErrUnprovenRequest
 		}

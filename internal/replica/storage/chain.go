@@ -16,6 +16,8 @@ type chainStore struct {
 	repairer *repairer
 	blocks   *blockStore
 	progress progressFile
+	// lastFetched serves consecutive messages from one block of a source. It is not verified.
+	lastFetched atomic.Pointer[storedBlock]
 	// archivedHeight is the value that was last read from its file.
 	archivedHeight atomic.Uint64
 }

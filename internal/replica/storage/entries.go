@@ -108,39 +108,3 @@ func (l *leaf) getSaltedEntry() SaltedEntry {
 	}
 	return SaltedEntry{Entry: l.data}
 }
-
-// ReadRecords returns the entries at indexes with their attachments. For a
-// request it can return ErrMessageUnavailable. Ascending indexes are fastest,
-// because an old message costs the decoding of its envelope.
-func (s *Store) ReadRecords(indexes []uint64) ([]Record, error) {
-	records := make([]Record, len(indexes))
-	for i, index := range indexes {
-		found, err := s.readLeaf(index)
-		if err != nil {
-			return nil, err
-		}
-		records[i].Entry = found.data
-		if found.opening.length > 0 {
-			records[i].Attachment, err = s.readOpening(found.opening)
-		} else if found.hasSeparateAttachment() {
-			records[i].Attachment, err = s.readAttachment(index, found.secret)
-			err = s.checkLogRead(index, err)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("entry %d: %w", index, err)
-		}
-	}
-	return records, nil
-}
-
-func (s *Store) readOpening(opening locator) ([]byte, error) {
-	envelope, err := s.ReadEnvelope(opening.height, int(opening.position))
-	if err != nil {
-		return nil, err
-	}
-	end := int(opening.offset) + int(opening.length)
-	if end > len(envelope) {
-		return nil, fmt.Errorf("envelope %d of block %d has %d bytes, expected at least %d", opening.position, opening.height, len(envelope), end)
-	}
-	return envelope[opening.offset:end:end], nil
-}

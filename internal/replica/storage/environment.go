@@ -21,6 +21,10 @@ type environment struct {
 	metrics   storeMetrics
 	// peers is nil for a store that is opened offline.
 	peers Peers
+	// held and archive are the other sources of records. Each may be nil.
+	held, archive Source
+	// permits has the pool of each Reach.
+	permits [reachCount]chan struct{}
 	// discardedFiles describes the damaged files that Open and Start found.
 	discardedFiles error
 

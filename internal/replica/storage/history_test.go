@@ -196,10 +196,10 @@ func TestPairsAreReadCompletelyOrNotAtAll(t *testing.T) {
 	store := openTestStore(t, t.TempDir())
 	// No read has hashed these entries yet.
 	assert.RequireNoError(t, store.AppendEntries(0, 0, []Entry{newRequestEntry("a"), newRequestEntry("b")}))
-	if pairs, err := store.readPairs(t.Context(), store.ids, store.peers, 0, 2); err != nil || len(pairs) != 2 {
+	if pairs, err := store.readPairs(t.Context(), store.ids, ReachBackground, 0, 2); err != nil || len(pairs) != 2 {
 		t.Errorf("got pairs %v and error %v, expected 2", pairs, err)
 	}
-	if pairs, err := store.readPairs(t.Context(), store.ids, store.peers, 0, 3); !errors.Is(err, ErrOutOfRange) {
+	if pairs, err := store.readPairs(t.Context(), store.ids, ReachBackground, 0, 3); !errors.Is(err, ErrOutOfRange) {
 		t.Errorf("a range beyond the log has pairs %v and error %v, expected ErrOutOfRange", pairs, err)
 	}
 }

@@ -148,7 +148,7 @@ func (x *requestIndex) scanPairs(target *idindex.Index, workerCount int, begin, 
 		previousVisited, visited := lastVisited, make(chan struct{})
 		lastVisited = visited
 		workers.Go(func() error {
-			pairs, err := x.readPairs(ctx, target, x.peers, rangeBegin, rangeEnd)
+			pairs, err := x.readPairs(ctx, target, ReachBackground, rangeBegin, rangeEnd)
 			if err != nil {
 				return err
 			}
@@ -167,10 +167,10 @@ func (x *requestIndex) scanPairs(target *idindex.Index, workerCount int, begin, 
 	return errors.Join(workers.Wait(), x.ctx.Err())
 }
 
-// readPairs returns the pairs that target must have for the entries [begin, end), or fails. peers may be nil.
-func (x *requestIndex) readPairs(ctx context.Context, target *idindex.Index, peers Peers, begin, end uint64) ([]idindex.Pair, error) {
+// readPairs returns the pairs that target must have for the entries [begin, end), or fails.
+func (x *requestIndex) readPairs(ctx context.Context, target *idindex.Index, reach Reach, begin, end uint64) ([]idindex.Pair, error) {
 	pairs, entryCount := make([]idindex.Pair, 0, end-begin), uint64(0)
-	scan := logScan{ctx: ctx, log: x.log, peers: peers, visitEntry: func(index uint64, entry []byte) {
+	scan := logScan{ctx: ctx, log: x.log, reach: reach, visitEntry: func(index uint64, entry []byte) {
 		if index < begin || index >= end {
 			return
 		}
@@ -201,7 +201,7 @@ func (x *requestIndex) verifyIndexHistory() error {
 		return nil
 	}
 	// The root of a size needs only the records that contain its last entry.
-	scan := logScan{ctx: x.ctx, log: x.log, peers: x.peers}
+	scan := logScan{ctx: x.ctx, log: x.log, reach: ReachBackground}
 	if err := scan.scanEntries(indexed.Size-1, indexed.Size); err != nil {
 		return err
 	}
@@ -236,7 +236,7 @@ func (x *requestIndex) countUnindexedSamples(covered idindex.Range) (missingCoun
 	var pairs []idindex.Pair
 	for end := covered.End; end > covered.Begin && len(pairs) < sampledPairCount && covered.End-end < entriesPerRange; {
 		begin := end - min(end-covered.Begin, sampledPairCount)
-		sample, err := x.readPairs(x.ctx, x.ids, nil, begin, end)
+		sample, err := x.readPairs(x.ctx, x.ids, ReachLocal, begin, end)
 		if err != nil && !errors.Is(x.log.checkLogRead(begin, err), ErrCorrupt) {
 			return 0, err
 		}
@@ -281,7 +281,7 @@ func (x *requestIndex) extendMainIndex(size uint64, insert func(pairs []idindex.
 			return err
 		}
 		// Fetching the small upper levels first saves each range two round trips.
-		scan := logScan{ctx: x.ctx, log: x.log, peers: x.peers}
+		scan := logScan{ctx: x.ctx, log: x.log, reach: ReachBackground}
 		if err := scan.scanLevels(2, begin, end); err != nil {
 			return err
 		}

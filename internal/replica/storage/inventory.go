@@ -306,6 +306,6 @@ func (v *inventory) checkAttachmentSegment(segment uint64) error {
 			return v.log.checkLogRead(index, err)
 		}
 	}
-	_, err = v.log.exportAttachment(indexes[0])
+	_, err = v.log.readEntryAttachment(indexes[0])
 	return err
 }

@@ -164,7 +164,7 @@ func (x *requestIndex) switchToMainIndex() (isSwitched bool, err error) {
 	}
 	if begin < size {
 		// The writer must not wait for peers. The next pass repairs a damaged entry.
-		pairs, err := x.readPairs(x.ctx, x.ids, nil, begin, size)
+		pairs, err := x.readPairs(x.ctx, x.ids, ReachLocal, begin, size)
 		if err != nil {
 			return false, err
 		}

@@ -1,18 +1,17 @@
 package storage
 
 import (
-	"bytes"
-	"crypto/sha256"
 	"errors"
-	"fmt"
+	"sync/atomic"
 
 	"github.com/purlane/custody/internal/platform/durable"
 )
 
-// logStore is the log as its readers see it: the tree and the attachments. Each read
-// reports damage to the repairer.
+// logStore is the log: the tree and the attachments.
 type logStore struct {
 	*environment
+	// logReader has ReachLocal.
+	*logReader
 	repairer    *repairer
 	tree        *tree
 	attachments *durable.Table
@@ -21,6 +20,8 @@ type logStore struct {
 	// openedSize is the tree size of the snapshot that Open found.
 	openedSize uint64
 	unfetched  unfetchedEntries
+	// leavingSize is the result of GetLeavingSize.
+	leavingSize atomic.Uint64
 }
 
 // GetSize returns the number of entries.
@@ -48,52 +49,6 @@ func (l *logStore) GetTreeHead() (size uint64, root [32]byte) {
 	return head.size, head.root
 }
 
-func (l *logStore) readLeaf(index uint64) (*leaf, error) {
-	head, err := l.extendTree(index + 1)
-	if err != nil {
-		return nil, err
-	}
-	found, err := head.readLeaf(index)
-	return found, l.checkLogRead(index, err)
-}
-
-// ReadEntry returns the entry at index.
-func (l *logStore) ReadEntry(index uint64) ([]byte, error) {
-	found, err := l.readLeaf(index)
-	if err != nil {
-		return nil, err
-	}
-	return found.data, nil
-}
-
-// ReadSaltedEntries returns the entries at indexes with their salts. It needs no message.
-func (l *logStore) ReadSaltedEntries(indexes []uint64) ([]SaltedEntry, error) {
-	entries := make([]SaltedEntry, len(indexes))
-	for i, index := range indexes {
-		found, err := l.readLeaf(index)
-		if err != nil {
-			return nil, err
-		}
-		entries[i] = found.getSaltedEntry()
-	}
-	return entries, nil
-}
-
-func (l *logStore) readAttachment(index uint64, digest []byte) ([]byte, error) {
-	attachment, err := l.attachments.Read(index)
-	if err != nil {
-		return nil, err
-	}
-	return attachment, verifyAttachment(index, attachment, digest)
-}
-
-func verifyAttachment(index uint64, attachment, digest []byte) error {
-	if actual := sha256.Sum256(attachment); !bytes.Equal(actual[:], digest) {
-		return durable.NewCorruptError("attachment of entry %d does not match its digest", index)
-	}
-	return nil
-}
-
 // WaitForRoot returns the root of the tree of size entries. If that depends on damaged data, it waits for the repair.
 func (l *logStore) WaitForRoot(size uint64) ([32]byte, error) {
 	for {
@@ -105,29 +60,6 @@ func (l *logStore) WaitForRoot(size uint64) ([32]byte, error) {
 			return root, err
 		}
 	}
-}
-
-// ReadSubtreeHash returns the RFC 6962 hash of the entries [begin, end), which
-// must be a node of the tree of some size up to GetSize.
-func (l *logStore) ReadSubtreeHash(begin, end uint64) ([32]byte, error) {
-	head, err := l.extendTree(end)
-	if err != nil {
-		return [32]byte{}, err
-	}
-	hash, err := head.readSubtreeHash(begin, end)
-	return hash, l.checkLogRead(end-1, err)
-}
-
-func (l *logStore) exportAttachment(index uint64) ([]byte, error) {
-	found, err := l.readLeaf(index)
-	if err != nil {
-		return nil, err
-	}
-	if !found.hasSeparateAttachment() {
-		return nil, fmt.Errorf("entry %d has no separate attachment", index)
-	}
-	attachment, err := l.readAttachment(index, found.secret)
-	return attachment, l.checkLogRead(index, err)
 }
 
 func (l *logStore) checkLogRead(index uint64, err error) error {

@@ -92,7 +92,7 @@ func openWithLimits(ctx context.Context, directory string, options Options, size
 	if err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
-	shared := &environment{directory: directory, limits: sizes, logger: options.Logger, peers: options.Peers, failed: make(chan struct{})}
+	shared := &environment{directory: directory, limits: sizes, logger: options.Logger, peers: options.Peers, permits: newPermitPools(), failed: make(chan struct{})}
 	shared.ctx, shared.cancel = context.WithCancel(ctx)
 	s := newStore(shared, lock)
 	if err := s.openFiles(options.Owner, options.IsForeignState); err != nil {
@@ -122,6 +122,7 @@ func (s *Store) openFiles(owner Owner, isForeignState func(state []byte) bool) (
 	if s.tree, err = openTree(filepath.Join(s.directory, "log"), s.limits.cacheSlots, &s.openedSnapshot.edge); err != nil {
 		return err
 	}
+	s.tree.head.Load().reader = s.logReader
 	s.attachments = durable.NewTable(filepath.Join(s.directory, "attachments"), attachmentsFormat, SegmentSize)
 	if err := s.openProgress(owner); err != nil {
 		return err

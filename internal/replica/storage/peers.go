@@ -25,6 +25,8 @@ const (
 type RecordRange struct {
 	Table        TableID
 	First, Count uint64
+	// IsLocalOnly asks a peer to answer from its disk, and not from its archive.
+	IsLocalOnly bool
 }
 
 // ErrUnprovenRequest rejects a response without blaming its sender: its first block is not
@@ -33,49 +35,11 @@ var ErrUnprovenRequest = errors.New("the block is not the parent of the stored c
 
 // Peers is the store's access to the other parties, none of which it trusts.
 type Peers interface {
-	// FetchRecords returns a non-empty prefix of requested that verify has
-	// accepted, or an error once it has tried several peers.
-	FetchRecords(ctx context.Context, requested RecordRange, verify func(records [][]byte) error) ([][]byte, error)
+	// Source returns an error once it has tried several peers.
+	Source
 	// FetchArchivedHeight returns a height up to which an honest party reports that
 	// the blocks are archived, or 0.
 	FetchArchivedHeight(ctx context.Context) uint64
 	// VerifyFinalization checks that certificate finalizes block.
 	VerifyFinalization(block *protocol.Block, certificate []byte) error
-}
-
-// ExportRecords returns a prefix of requested for a peer. It ends with the record
-// that reaches byteLimit, or before one that is missing or damaged.
-func (s *Store) ExportRecords(requested RecordRange, byteLimit int) (records [][]byte) {
-	head, _ := s.extendTree(s.GetSize()) // A stopped store exports what it has hashed.
-	var read func(offset uint64) ([]byte, error)
-	switch first, level := requested.First, int(requested.Table); {
-	case requested.Table == TableBlocks && first <= s.GetHeight():
-		cursor := s.blocks.table.NewCursor()
-		defer cursor.Close()
-		requested.Count = min(requested.Count, first)
-		read = func(offset uint64) ([]byte, error) {
-			record, err := cursor.Read(first - offset)
-			return record, s.checkBlockRead(first-offset, err)
-		}
-	case requested.Table == TableAttachments:
-		read = func(offset uint64) ([]byte, error) { return s.exportAttachment(first + offset) }
-	case requested.Table < TableAttachments && first < countRecords(head.size, level):
-		cursor := head.tables[level].NewCursor()
-		defer cursor.Close()
-		requested.Count = min(requested.Count, countRecords(head.size, level)-first)
-		read = func(offset uint64) ([]byte, error) {
-			record, err := head.readRecord(cursor, level, first+offset)
-			return record, s.checkLogRead((first+offset)<<(fanOutBits*(level+1)), err)
-		}
-	default:
-		return nil
-	}
-	for offset := uint64(0); offset < requested.Count && byteLimit > 0; offset++ {
-		record, err := read(offset)
-		if err != nil {
-			break
-		}
-		records, byteLimit = append(records, record), byteLimit-len(record)
-	}
-	return records
 }

@@ -139,7 +139,7 @@ func TestScrubFindsDamageInRunningStore(t *testing.T) {
 	if count := store.GetStatus().DamagedRangeCount; count != 2 {
 		t.Fatalf("%d ranges are damaged, expected 2", count)
 	}
-	for _, requested := range []RecordRange{{TableChunks, 0, 1}, {TableBlocks, 1, 1}} {
+	for _, requested := range []RecordRange{{Table: TableChunks, Count: 1}, {Table: TableBlocks, First: 1, Count: 1}} {
 		if records := store.ExportRecords(requested, 1); len(records) > 0 {
 			t.Errorf("the store exported the damaged range %+v", requested)
 		}

@@ -3,7 +3,6 @@ package storage
 import (
 	"context"
 	"errors"
-	"fmt"
 )
 
 // logScan verifies a range of the log from the root downwards. Scrubbing, repair,
@@ -12,14 +11,16 @@ type logScan struct {
 	ctx  context.Context
 	log  *logStore
 	head *treeHead
-	// peers supplies the records that fail. If it is nil, the first one ends the scan.
-	peers Peers
+	// reach supplies the records that fail. If it has no remote source, the first one ends the scan.
+	reach Reach
 	// throttle, unless nil, is called with the size of each stored record.
 	throttle throttleFunc
 	// visitEntry, unless nil, is called with each entry of the range's chunks, in order.
 	visitEntry func(index uint64, entry []byte)
 	hasFetched bool
 }
+
+func (s *logScan) newReader() *logReader { return s.log.newLogReader(s.ctx, s.reach) }
 
 // scanEntries verifies the entries [begin, end) with all that belongs to them.
 // What it has fetched is durable when it returns nil.
@@ -57,7 +58,7 @@ func (s *logScan) scanLevel(level int, number, end uint64) error {
 	for number < end && s.ctx.Err() == nil {
 		record, err := s.head.readRecord(cursor, level, number)
 		next := number + 1
-		if errors.Is(err, ErrCorrupt) && s.peers != nil {
+		if errors.Is(err, ErrCorrupt) && s.newReader().canFetch() {
 			// One probe for each parent finds the end of a long gap.
 			for next = min(number/fanOut*fanOut+fanOut, end); next < end; next = min(next+fanOut, end) {
 				if _, err := cursor.Read(next); err == nil {
@@ -78,24 +79,12 @@ func (s *logScan) scanLevel(level int, number, end uint64) error {
 
 func (s *logScan) fetchRecords(level int, number, end uint64) error {
 	for number < end {
-		records, err := s.peers.FetchRecords(s.ctx, RecordRange{TableID(level), number, end - number}, func(records [][]byte) error {
-			for i, record := range records {
-				if err := s.head.verifyRecord(level, number+uint64(i), record); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
+		records, err := s.newReader().fetchLevel(s.head, level, number, end-number)
 		if err != nil {
-			return fmt.Errorf("fetch record %d of log level %d: %w", number, level, err)
-		}
-		var compressor recordCompressor
-		compressed := make([][]byte, len(records))
-		for i, record := range records {
-			compressed[i] = compressor.appendCompressed(nil, record)
+			return err
 		}
 		s.hasFetched = true
-		if err := s.log.checkWrite(s.head.tables[level].Repair(number, compressed...)); err != nil {
+		if err := s.log.checkWrite(s.head.tables[level].Repair(number, compressRecords(records)...)); err != nil {
 			return err
 		}
 		for _, record := range records {
@@ -141,17 +130,15 @@ func (s *logScan) scanLeaves(chunkNumber uint64, leaves []leaf) error {
 }
 
 func (s *logScan) scanAttachment(index uint64, digest []byte) error {
-	if _, err := s.log.readAttachment(index, digest); !errors.Is(err, ErrCorrupt) || s.peers == nil {
+	if _, err := s.log.readStoredAttachment(index, digest); !errors.Is(err, ErrCorrupt) || !s.newReader().canFetch() {
 		return err
 	}
-	records, err := s.peers.FetchRecords(s.ctx, RecordRange{TableAttachments, index, 1}, func(records [][]byte) error {
-		return verifyAttachment(index, records[0], digest)
-	})
+	attachment, err := s.newReader().fetchAttachment(index, digest)
 	if err != nil {
-		return fmt.Errorf("fetch the attachment of entry %d: %w", index, err)
+		return err
 	}
 	s.hasFetched = true
-	return s.log.checkWrite(s.log.attachments.Repair(index, records[0]))
+	return s.log.checkWrite(s.log.attachments.Repair(index, attachment))
 }
 
 func (l *logStore) countRanges() uint64 { return (l.GetSize() + entriesPerRange - 1) / entriesPerRange }
@@ -165,7 +152,7 @@ func (l *logStore) verifyRange(number uint64, throttle throttleFunc) error {
 }
 
 func (l *logStore) repairRange(number uint64) error {
-	scan := logScan{ctx: l.ctx, log: l, peers: l.peers}
+	scan := logScan{ctx: l.ctx, log: l, reach: ReachBackground}
 	begin, end := number*entriesPerRange, (number+1)*entriesPerRange
 	if err := scan.scanEntries(begin, end); err != nil {
 		return err

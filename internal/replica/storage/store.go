@@ -28,6 +28,9 @@ var (
 	// ErrMessageUnavailable reports a block, or a message in it, that this party
 	// has archived or has not fetched yet.
 	ErrMessageUnavailable = errors.New("this party does not hold the message")
+	// ErrUnavailable reports a record that is archived or not fetched yet, and that no
+	// source within the reach of the read has supplied. It never means that the record does not exist.
+	ErrUnavailable = errors.New("the record is unavailable")
 	// ErrRepairInterrupted reports a lookup that BindRepairWaits has ended. The
 	// store is intact, but the block that needed the lookup is only partly applied.
 	ErrRepairInterrupted = errors.New("stopped waiting for a repair")
@@ -68,6 +71,7 @@ func newStore(shared *environment, lock io.Closer) *Store {
 	repairs := &repairer{environment: shared, damage: newDamageSet()}
 	chain := &chainStore{environment: shared, repairer: repairs}
 	log := &logStore{environment: shared, repairer: repairs}
+	log.logReader = log.newLogReader(shared.ctx, ReachLocal)
 	index := &requestIndex{environment: shared, repairer: repairs, log: log, completed: make(chan struct{}), probePermits: make(chan struct{}, maxRunningProbes)}
 	snapshots := &snapshotSet{environment: shared, repairer: repairs}
 	repairs.units = map[rangeKind]repairable{logRange: log, blockRange: chain, indexRange: index, snapshotRange: snapshots}

@@ -62,6 +62,8 @@ type treeHead struct {
 	edgeChunk  *chunk
 	// edgeBranches is indexed by level, from 1.
 	edgeBranches [levelCount]*branch
+	// reader, unless nil, supplies the records that the tables lack.
+	reader *logReader
 }
 
 // treeEdge is the encoding of a head.

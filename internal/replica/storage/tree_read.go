@@ -74,7 +74,7 @@ func (h *treeHead) readBranch(level int, number uint64) (*branch, error) {
 	if found := h.branches[level].get(number); found != nil {
 		return found, nil
 	}
-	data, err := h.readRecord(h.tables[level], level, number)
+	data, err := h.readThrough(level, number)
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +92,7 @@ func (h *treeHead) readChunk(number uint64) (*chunk, error) {
 			return found, nil
 		}
 	}
-	data, err := h.readRecord(h.tables[0], 0, number)
+	data, err := h.readThrough(0, number)
 	if err != nil {
 		return nil, err
 	}
