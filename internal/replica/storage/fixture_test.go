@@ -32,6 +32,7 @@ var testLimits = limits{
 	filesPerInventoryStep: 100,
 	blockCacheBytes:       16 << 10,
 	cacheSlots:            2,
+	held:                  heldLimits{segmentSize: 8, byteCount: 32 << 10},
 	minJoinerGap:          maxTreeSize,
 	ids:                   idindex.Limits{MemtablePairs: 256, UnpartitionedRunPairs: 600, FilterBytes: 1 << 20},
 }

@@ -106,7 +106,8 @@ func (x *requestIndex) openRecentIndex() error {
 	}
 	x.ids.SetFilterBytes(sizes.FilterBytes)
 	x.live.Store(recent)
-	x.log.setUnfetchedEntries(x.ids.GetEnd(), recent.GetBegin())
+	// Until verifyMainIndex, the stored entries may be of another history, and lack the branches above their end.
+	x.log.setUnfetchedEntries(0, recent.GetBegin())
 	x.logger.Info("asking peers about old request IDs until the index is complete", "indexed_entry_count", x.ids.GetEnd(), "tree_size", recent.GetBegin())
 	return nil
 }

@@ -15,6 +15,7 @@ type logStore struct {
 	repairer    *repairer
 	tree        *tree
 	attachments *durable.Table
+	heldChunks  *heldChunks
 	// attachmentList tells the inventory which records attachments must hold.
 	attachmentList attachmentList
 	// openedSize is the tree size of the snapshot that Open found.

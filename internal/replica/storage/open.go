@@ -31,6 +31,7 @@ type limits struct {
 	// cacheSlots is the capacity of the caches of recent chunks and of each level's branches.
 	cacheSlots int
 	ids        idindex.Limits
+	held       heldLimits
 	// minJoinerGap is the number of unindexed entries from which a start does not wait for them.
 	minJoinerGap uint64
 }
@@ -39,6 +40,7 @@ func getDefaultLimits() limits {
 	return limits{
 		chainSegmentSize: SegmentSize, retainedBlockCount: RetainedBlockCount, snapshotScrubInterval: 10 * time.Second,
 		filesPerInventoryStep: 2048, blockCacheBytes: 16 << 20, cacheSlots: 8192, ids: idindex.GetDefaultLimits(), minJoinerGap: defaultMinJoinerGap,
+		held: heldLimits{segmentSize: 1 << 14, byteCount: 1 << 30},
 	}
 }
 
@@ -124,6 +126,9 @@ func (s *Store) openFiles(owner Owner, isForeignState func(state []byte) bool) (
 	}
 	s.tree.head.Load().reader = s.logReader
 	s.attachments = durable.NewTable(filepath.Join(s.directory, "attachments"), attachmentsFormat, SegmentSize)
+	// An envelope that an earlier process has acknowledged can follow the last stored block.
+	s.heldChunks = newHeldChunks(s.directory, s.limits.held, s.GetTimestampMS()+uint64(maxPinDuration.Milliseconds()))
+	s.held = s.heldChunks
 	if err := s.openProgress(owner); err != nil {
 		return err
 	}
@@ -203,7 +208,7 @@ func (s *Store) Close() error {
 		s.logger.Warn("cannot schedule the repair of the damaged data", "error", err)
 	}
 	err := s.closeIndexes()
-	for _, table := range append(s.listLogTables(), s.blocks.table) {
+	for _, table := range append(s.listLogTables(), s.blocks.table, s.heldChunks.table) {
 		err = errors.Join(err, table.Close())
 	}
 	return errors.Join(err, s.Err(), s.lock.Close())

@@ -152,5 +152,8 @@ func (s *Store) writeSnapshot(pending *snapshot) error {
 	if err := s.addSnapshotFile(pending); err != nil {
 		return err
 	}
+	if err := s.heldChunks.evictSegments(pending.block.TimestampMS); err != nil {
+		return err
+	}
 	return s.saveAttachmentList(pending.edge.size)
 }
