@@ -45,7 +45,7 @@ func fetchPayoutCheck(ctx context.Context, policyPath, submitterID string) (gove
 		return nil, err
 	}
 	for _, key := range keys {
-		if _, err := ledger.ActivateKey(key.KeyID); err != nil {
+		if _, err := ledger.ActivateKey(key.KeyID, [32]byte(key.PublicKey), 0); err != nil {
 			return nil, err
 		}
 	}

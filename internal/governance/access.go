@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/purlane/custody/internal/governance/keytable"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -26,12 +27,12 @@ type GrantedSubmitter struct {
 	CanPay bool `json:"can_pay"`
 }
 
-// DescribeKeyAccess returns the KeyAccess of the key with the given ordinal.
-func (l *Ledger) DescribeKeyAccess(ordinal int) KeyAccess {
-	key := &l.keys[ordinal]
+// DescribeKeyAccess returns the KeyAccess of an active key.
+func (l *Ledger) DescribeKeyAccess(number keytable.Number) KeyAccess {
+	key := l.getStatus(number)
 	access := KeyAccess{Frozen: key.isFrozen, Limits: key.limits.listBounds(), Submitters: []GrantedSubmitter{}}
 	for id, submitter := range l.submitters {
-		if submitter.grants.Bit(ordinal) == 1 {
+		if l.isGranted(submitter, number) {
 			access.Submitters = append(access.Submitters, GrantedSubmitter{
 				ID: id, Revoked: submitter.Revoked, Prefix: submitter.prefix, Limits: submitter.limits.listBounds(),
 				CanPay: !key.isFrozen && !submitter.Revoked && permitCommonPayout(key.limits, submitter.limits),

@@ -23,7 +23,7 @@ func TestKeyAccessAgreesWithTheVerdictOnTheSmallestPayout(t *testing.T) {
 	for selection := range 1 << len(restrictions) {
 		ledger := NewLedger(cluster.Genesis)
 		applyAt(t, ledger, startTime, setUp...)
-		ordinal := assert.RequireValue(ledger.ActivateKey("a"))
+		number := assert.RequireValue(ledger.ActivateKey("a", [32]byte{}, 0))
 		for index, restriction := range restrictions {
 			if selection&(1<<index) != 0 {
 				now := startTime.Add(time.Duration(index+1) * time.Second)
@@ -32,12 +32,12 @@ func TestKeyAccessAgreesWithTheVerdictOnTheSmallestPayout(t *testing.T) {
 				assert.RequireNoError(t, ledger.Apply(uint64(now.UnixMilli()), approved))
 			}
 		}
-		access, submitter := ledger.DescribeKeyAccess(ordinal), ledger.GetSubmitter("s")
-		_, refusal := ledger.AuthorizeEntry(receipt.TypeRequest, submitter, []byte("a"), []byte("id"))
+		access, submitter := ledger.DescribeKeyAccess(number), ledger.GetSubmitter("s")
+		refusal := ledger.AuthorizeEntry(receipt.TypeRequest, submitter, number, []byte("id"))
 		expected := false
 		for _, code := range []string{"EUR", "USD", "GBP"} {
 			amount := receipt.Amount{Currency: receipt.Currency([]byte(code)), MinorUnits: 1}
-			expected = expected || refusal == nil && ledger.ChargeAmount(startTimeMS, submitter, ordinal, amount) == nil
+			expected = expected || refusal == nil && ledger.ChargeAmount(startTimeMS, submitter, number, amount) == nil
 		}
 		if canPay := len(access.Submitters) == 1 && access.Submitters[0].CanPay; canPay != expected {
 			t.Errorf("restrictions %08b give %+v, expected CanPay to be %t", selection, access, expected)

@@ -141,7 +141,7 @@ func (c *Checker) checkActivation(entry []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = c.ledger.ActivateKey(string(activation.KeyID))
+	_, err = c.ledger.ActivateKey(string(activation.KeyID), activation.PublicKey, 0) // A checker does not track heads.
 	return err
 }
 
@@ -166,12 +166,13 @@ func (c *Checker) checkAuthorization(entryType byte, timestampMS uint64, submitt
 	if submitter == nil {
 		return fmt.Errorf("request %q names submitter %q, which no proposal added", requestID, submitterID)
 	}
-	ordinal, err := c.ledger.AuthorizeEntry(entryType, submitter, keyID, requestID)
-	if err == nil && entryType == receipt.TypeRequest && c.ReadMessage != nil && len(submitter.limits)+len(c.ledger.keys[ordinal].limits) > 0 {
+	number, _ := c.ledger.FindActiveKey(keyID)
+	err := c.ledger.AuthorizeEntry(entryType, submitter, number, requestID)
+	if err == nil && entryType == receipt.TypeRequest && c.ReadMessage != nil && len(submitter.limits)+len(c.ledger.getStatus(number).limits) > 0 {
 		var message []byte
 		if message, err = c.ReadMessage(); err == nil {
 			amount, _, invalid := receipt.CheckMessage(message, requestID, keyID)
-			err = errors.Join(invalid, c.ledger.ChargeAmount(timestampMS, submitter, ordinal, amount))
+			err = errors.Join(invalid, c.ledger.ChargeAmount(timestampMS, submitter, number, amount))
 		}
 	}
 	if err != nil {

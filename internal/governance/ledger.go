@@ -10,6 +10,7 @@ import (
 	"math/big"
 	"slices"
 
+	"github.com/purlane/custody/internal/governance/keytable"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 )
@@ -42,6 +43,7 @@ type Submitter struct {
 	PublicKey ed25519.PublicKey
 	Revoked   bool
 
+	id               string
 	keySinceMS       uint64   // when PublicKey was registered
 	grants           *big.Int // a bit set of key ordinals
 	lastWithdrawalMS uint64
@@ -55,9 +57,9 @@ type Submitter struct {
 // keyStatus is the state of one key. A key's ordinal is its position in the
 // order of creation.
 type keyStatus struct {
-	isActive, isFrozen bool
-	lastFreezeMS       uint64
-	limits             limitSet
+	isFrozen     bool
+	lastFreezeMS uint64
+	limits       limitSet
 	// limitsRevision identifies the last change of limits, in any currency, that was
 	// not only a widening. It is 0 before block version 4.
 	limitsRevision uint64
@@ -87,6 +89,11 @@ type Ledger struct {
 	applied map[protocol.Digest]bool
 	// rulesVersion is the block version of the last rules entry, or 0.
 	rulesVersion uint8
+
+	// table has the active keys. submitterTable has the spending of the submitters, under their IDs.
+	table, submitterTable *keytable.Table
+	// restoredSpending holds the spending of a snapshot's keys, by ordinal, until ActivateKey.
+	restoredSpending map[int][]pastSpending
 }
 
 // NewLedger returns the state of a cluster before its first proposal.
@@ -98,7 +105,9 @@ func NewLedger(genesis *protocol.Membership) *Ledger {
 			submitters:  map[string]*Submitter{},
 			keyOwners:   map[[ed25519.PublicKeySize]byte]string{},
 		},
-		applied: map[protocol.Digest]bool{},
+		applied:        map[protocol.Digest]bool{},
+		table:          keytable.New(),
+		submitterTable: keytable.New(),
 	}
 }
 
@@ -124,11 +133,24 @@ func (l *Ledger) FindSubmitter(publicKey ed25519.PublicKey) (id string, found bo
 	return id, true
 }
 
-// FindActiveKey returns the ordinal of an active key. Ordinals are dense and
-// never change, so callers use them to index their own data about keys.
-func (l *Ledger) FindActiveKey(keyID []byte) (ordinal int, found bool) {
-	ordinal, found = l.keyOrdinals[string(keyID)]
-	return ordinal, found && l.keys[ordinal].isActive
+// GetKeyTable returns the active keys. Its methods for any goroutine need no exclusion with the ledger's.
+func (l *Ledger) GetKeyTable() *keytable.Table { return l.table }
+
+// FindActiveKey returns the number of an active key, or keytable.Absent.
+func (l *Ledger) FindActiveKey(keyID []byte) (number keytable.Number, found bool) {
+	return l.table.Find(keyID)
+}
+
+// getStatus returns the restrictions of an active key.
+func (l *Ledger) getStatus(number keytable.Number) *keyStatus {
+	_, ordinal := l.table.GetOrigin(number)
+	return &l.keys[ordinal]
+}
+
+// isGranted reports whether submitter, revoked or not, has a grant of an active key.
+func (l *Ledger) isGranted(submitter *Submitter, number keytable.Number) bool {
+	_, ordinal := l.table.GetOrigin(number)
+	return submitter.grants.Bit(int(ordinal)) == 1
 }
 
 // HasKey reports whether a key with keyID was created.
@@ -151,50 +173,51 @@ func (l *Ledger) CheckKeyCapacity(createdCount int) error {
 // GetKeyID returns the ID of the key with the given ordinal.
 func (l *Ledger) GetKeyID(ordinal int) string { return l.keyIDs[ordinal] }
 
-// IsFrozen reports whether the key with the given ordinal refuses new requests.
-func (l *Ledger) IsFrozen(ordinal int) bool { return l.keys[ordinal].isFrozen }
+// IsFrozen reports whether an active key refuses new requests.
+func (l *Ledger) IsFrozen(number keytable.Number) bool { return l.getStatus(number).isFrozen }
 
-// CheckAccess returns the key's ordinal if submitter may use it, frozen or not.
-func (l *Ledger) CheckAccess(submitter *Submitter, keyID []byte) (ordinal int, err error) {
-	ordinal, found := l.FindActiveKey(keyID)
+// CheckAccess returns nil if submitter may use the key, frozen or not. number may be keytable.Absent.
+func (l *Ledger) CheckAccess(submitter *Submitter, number keytable.Number) error {
 	switch {
 	case submitter.Revoked:
-		return 0, ErrRevoked
-	case !found:
-		return 0, ErrUnknownKey
-	case submitter.grants.Bit(ordinal) == 0:
-		return 0, ErrNotGranted
+		return ErrRevoked
+	case number == keytable.Absent:
+		return ErrUnknownKey
+	case !l.isGranted(submitter, number):
+		return ErrNotGranted
 	}
-	return ordinal, nil
+	return nil
 }
 
-// AuthorizeEntry returns the key's ordinal if submitter may log a new request or
-// cancellation, as entryType says. The state machine and auditors both apply it.
+// AuthorizeEntry returns nil if submitter may log a new request or cancellation, as
+// entryType says. The state machine and auditors both apply it.
 // A freeze does not stop a cancellation, which moves no money.
-func (l *Ledger) AuthorizeEntry(entryType byte, submitter *Submitter, keyID, requestID []byte) (ordinal int, err error) {
-	ordinal, err = l.CheckAccess(submitter, keyID)
+func (l *Ledger) AuthorizeEntry(entryType byte, submitter *Submitter, number keytable.Number, requestID []byte) error {
+	err := l.CheckAccess(submitter, number)
 	switch {
 	case err != nil:
-		return 0, err
-	case entryType == receipt.TypeRequest && l.IsFrozen(ordinal):
-		return 0, ErrFrozen
+		return err
+	case entryType == receipt.TypeRequest && l.IsFrozen(number):
+		return ErrFrozen
 	case !bytes.HasPrefix(requestID, []byte(submitter.prefix)):
-		return 0, ErrPrefix
+		return ErrPrefix
 	}
-	return ordinal, nil
+	return nil
 }
 
-// ActivateKey records that generation of a pending key has ended.
-func (l *Ledger) ActivateKey(keyID string) (ordinal int, err error) {
+// ActivateKey records that generation of a pending key has ended, in the entry at activationIndex.
+func (l *Ledger) ActivateKey(keyID string, publicKey [32]byte, activationIndex uint64) (keytable.Number, error) {
 	ordinal, found := l.keyOrdinals[keyID]
 	if !found {
-		return 0, fmt.Errorf("no proposal created key %q", keyID)
+		return keytable.Absent, fmt.Errorf("no proposal created key %q", keyID)
 	}
-	if l.keys[ordinal].isActive {
-		return 0, fmt.Errorf("key %q is already active", keyID)
+	if _, isActive := l.table.Find([]byte(keyID)); isActive {
+		return keytable.Absent, fmt.Errorf("key %q is already active", keyID)
 	}
-	l.keys[ordinal].isActive = true
-	return ordinal, nil
+	number := l.table.Add(keytable.Key{ID: []byte(keyID), PublicKey: publicKey, ActivationIndex: activationIndex, Ordinal: uint32(ordinal)})
+	addPastSpending(l.table, number, l.restoredSpending[ordinal])
+	delete(l.restoredSpending, ordinal)
+	return number, nil
 }
 
 // Apply performs all operations of the proposal, in order, at the agreed time
@@ -211,6 +234,7 @@ func (l *Ledger) Apply(timestampMS uint64, proposal *ApprovedProposal) error {
 		return fmt.Errorf("%w, because it widens %s", ErrNeedsQuorum, draft.widenedSubject)
 	}
 	l.permissions = draft.permissions
+	l.clearSpending(proposal.Operations)
 	l.applied[proposal.Digest] = true
 	return nil
 }

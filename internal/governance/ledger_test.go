@@ -84,11 +84,11 @@ func TestEarlierProposalCannotUndoLaterChange(t *testing.T) {
 	ledger = restoreLedger(ledger)
 	assert.CheckErrorText(t, ledger.Apply(startTimeMS+3000, unfreeze), "after the proposal was created")
 	assert.CheckErrorText(t, ledger.Apply(startTimeMS+3000, rotation), "after the proposal was created")
-	if !ledger.IsFrozen(0) {
+	if !ledger.keys[0].isFrozen {
 		t.Fatal("earlier proposal lifted the freeze")
 	}
 	applyAt(t, ledger, startTime.Add(3*time.Second), UnfreezeKeys([]string{"a"}))
-	if ledger.IsFrozen(0) {
+	if ledger.keys[0].isFrozen {
 		t.Fatal("later proposal did not lift the freeze")
 	}
 }

@@ -7,12 +7,13 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
+	"github.com/purlane/custody/internal/governance/keytable"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 )
 
 // Unlimited is the value of a bound that does not apply. It exceeds every amount.
-const Unlimited uint64 = 1e18
+const Unlimited = keytable.MaxTotal
 
 // ErrLimitExceeded is the reason to refuse a request that a spending limit forbids.
 var ErrLimitExceeded = errors.New("spending limit")
@@ -55,8 +56,6 @@ func (l Limit) formatAmount(minorUnits uint64) string {
 type activeLimit struct {
 	Limit
 	sinceMS uint64 // when the Limit was set
-	// spending is private and mutable. A limit that replaces this one inherits it.
-	spending *spendingWindow
 }
 
 // limitSet is immutable, and has one element for each permitted currency. The
@@ -78,48 +77,52 @@ func (s limitSet) getLastChangeMS() (sinceMS uint64) {
 }
 
 // getRemaining returns what the daily total still permits at timestampMS.
-func (l *activeLimit) getRemaining(timestampMS uint64) uint64 {
+func (l *activeLimit) getRemaining(timestampMS uint64, owner spender) uint64 {
 	if l.MaxDailyTotal == Unlimited {
 		return Unlimited
 	}
-	return l.MaxDailyTotal - min(l.spending.getTotal(timestampMS), l.MaxDailyTotal)
+	return l.MaxDailyTotal - min(owner.getSpent(l.Currency, timestampMS), l.MaxDailyTotal)
 }
 
-// checkAmount returns the window to charge, which is nil for the empty set.
-func (s limitSet) checkAmount(timestampMS uint64, amount receipt.Amount) (*spendingWindow, error) {
+// checkAmount returns an error unless the limits of owner permit a payout of amount.
+func (s limitSet) checkAmount(timestampMS uint64, owner spender, amount receipt.Amount) error {
 	limit := s.findLimit(amount.Currency)
 	switch {
 	case len(s) == 0:
-		return nil, nil
+		return nil
 	case amount == receipt.Amount{}:
-		return nil, errors.New("only payout messages are permitted")
+		return errors.New("only payout messages are permitted")
 	case limit == nil:
-		return nil, fmt.Errorf("currency %s is not permitted", amount.Currency)
+		return fmt.Errorf("currency %s is not permitted", amount.Currency)
 	case amount.MinorUnits > limit.MaxAmount:
-		return nil, fmt.Errorf("%s exceeds the max-amount of %s", amount, limit.formatAmount(limit.MaxAmount))
+		return fmt.Errorf("%s exceeds the max-amount of %s", amount, limit.formatAmount(limit.MaxAmount))
 	}
-	if remaining := limit.getRemaining(timestampMS); amount.MinorUnits > remaining {
-		return nil, fmt.Errorf("%s exceeds the remaining %s of the max-daily-total of %s", amount, limit.formatAmount(remaining), limit.formatAmount(limit.MaxDailyTotal))
+	if remaining := limit.getRemaining(timestampMS, owner); amount.MinorUnits > remaining {
+		return fmt.Errorf("%s exceeds the remaining %s of the max-daily-total of %s", amount, limit.formatAmount(remaining), limit.formatAmount(limit.MaxDailyTotal))
 	}
-	return limit.spending, nil
+	return nil
 }
 
 // ChargeAmount counts a new request against the limits of its key and of its
 // submitter, or against neither if it returns ErrLimitExceeded. amount is zero
 // for an opaque message. The error is private to the submitter.
-func (l *Ledger) ChargeAmount(timestampMS uint64, submitter *Submitter, ordinal int, amount receipt.Amount) error {
-	keySpending, err := l.keys[ordinal].limits.checkAmount(timestampMS, amount)
-	if err != nil {
-		return fmt.Errorf("%w of key %s: %w", ErrLimitExceeded, l.keyIDs[ordinal], err)
+func (l *Ledger) ChargeAmount(timestampMS uint64, submitter *Submitter, number keytable.Number, amount receipt.Amount) error {
+	keyLimits := l.getStatus(number).limits
+	if err := keyLimits.checkAmount(timestampMS, spender{l.table, number}, amount); err != nil {
+		return fmt.Errorf("%w of key %s: %w", ErrLimitExceeded, l.table.Get(number).ID, err)
 	}
-	submitterSpending, err := submitter.limits.checkAmount(timestampMS, amount)
-	if err != nil {
-		return fmt.Errorf("%w of the submitter: %w", ErrLimitExceeded, err)
-	}
-	for _, spending := range [...]*spendingWindow{keySpending, submitterSpending} {
-		if spending != nil {
-			spending.addAmount(timestampMS, amount.MinorUnits)
+	if len(submitter.limits) > 0 {
+		owner := findSpender(l.submitterTable, submitter.id)
+		if err := submitter.limits.checkAmount(timestampMS, owner, amount); err != nil {
+			return fmt.Errorf("%w of the submitter: %w", ErrLimitExceeded, err)
 		}
+		if owner.number == keytable.Absent {
+			owner.number = owner.table.Add(keytable.Key{ID: []byte(submitter.id)})
+		}
+		owner.table.AddSpending(owner.number, amount, timestampMS)
+	}
+	if len(keyLimits) > 0 {
+		l.table.AddSpending(number, amount, timestampMS)
 	}
 	return nil
 }
@@ -127,14 +130,17 @@ func (l *Ledger) ChargeAmount(timestampMS uint64, submitter *Submitter, ordinal 
 // ListAllowances returns the limits that apply to submitter's requests with the
 // key, and what remains of them at timestampMS. Like ChargeAmount, it changes the
 // ledger.
-func (l *Ledger) ListAllowances(timestampMS uint64, submitter *Submitter, ordinal int) protocol.Allowances {
-	return protocol.Allowances{Key: l.keys[ordinal].limits.listAllowances(timestampMS), Submitter: submitter.limits.listAllowances(timestampMS)}
+func (l *Ledger) ListAllowances(timestampMS uint64, submitter *Submitter, number keytable.Number) protocol.Allowances {
+	return protocol.Allowances{
+		Key:       l.getStatus(number).limits.listAllowances(timestampMS, spender{l.table, number}),
+		Submitter: submitter.limits.listAllowances(timestampMS, findSpender(l.submitterTable, submitter.id)),
+	}
 }
 
-func (s limitSet) listAllowances(timestampMS uint64) []protocol.Allowance {
+func (s limitSet) listAllowances(timestampMS uint64, owner spender) []protocol.Allowance {
 	allowances := s.listBounds()
 	for i, limit := range s {
-		allowances[i].Remaining = limit.formatAmount(limit.getRemaining(timestampMS))
+		allowances[i].Remaining = limit.formatAmount(limit.getRemaining(timestampMS, owner))
 	}
 	return allowances
 }

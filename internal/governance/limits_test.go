@@ -2,7 +2,6 @@ package governance
 
 import (
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -12,39 +11,6 @@ import (
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )
-
-func TestWindowBoundsTheExactTotal(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 0))
-	var window spendingWindow
-	var payouts []spendingBucket
-	sumSince := func(firstMS uint64) (total uint64) {
-		for _, payout := range payouts {
-			if payout.lastMS >= firstMS {
-				total += payout.minorUnits
-			}
-		}
-		return total
-	}
-	for nowMS := startTimeMS; len(payouts) < 5000; nowMS += random.Uint64N(1 << random.IntN(24)) {
-		exact, slack := sumSince(nowMS-windowMS), sumSince(nowMS-windowMS-bucketMS)
-		if total := window.getTotal(nowMS); total < exact || total > slack || len(window.buckets) > 97 {
-			t.Fatalf("total is %d in %d buckets, expected %d to %d", total, len(window.buckets), exact, slack)
-		}
-		payouts = append(payouts, spendingBucket{nowMS, 1 + random.Uint64N(1000)})
-		window.addAmount(nowMS, payouts[len(payouts)-1].minorUnits)
-	}
-}
-
-func TestWindowDoesNotOverflow(t *testing.T) {
-	var window spendingWindow
-	for number := range uint64(5000) {
-		nowMS := number * bucketMS / 40
-		window.addAmount(nowMS, Unlimited-1)
-		if window.getTotal(nowMS) < Unlimited-1 {
-			t.Fatalf("total is %d after %d payouts", window.total, number+1)
-		}
-	}
-}
 
 func setKeyLimit(keyID, currency string, maxAmount, maxDailyTotal uint64) Operation {
 	return SetLimits("", []string{keyID}, Limit{receipt.Currency([]byte(currency)), maxAmount, maxDailyTotal})
@@ -117,7 +83,7 @@ func TestSubmitterApprovesOnlyItsOwnRevocation(t *testing.T) {
 	assert.CheckErrorText(t, applySigned("s", revokeSelf("t", "t")), "not signed by the public key")
 	assert.CheckErrorText(t, applySigned("s", revokeSelf("t", "s")), "not signed by the current key")
 	assert.RequireNoError(t, applySigned("s", revokeSelf("s", "s")))
-	if _, err := ledger.CheckAccess(ledger.GetSubmitter("s"), []byte("a")); !errors.Is(err, ErrRevoked) {
+	if err := ledger.CheckAccess(ledger.GetSubmitter("s"), 0); !errors.Is(err, ErrRevoked) {
 		t.Errorf("error is %v, expected %v", err, ErrRevoked)
 	}
 }

@@ -40,7 +40,7 @@ type KeyGroup struct {
 
 // BuildListing returns the submitters, grants, freezes, limits and voids.
 func (l *Ledger) BuildListing() Listing {
-	listing := Listing{Submitters: []ListedSubmitter{}, FrozenKeys: l.selectKeys(l.IsFrozen), KeyGroups: []KeyGroup{}, Voids: l.ListVoids()}
+	listing := Listing{Submitters: []ListedSubmitter{}, FrozenKeys: l.selectKeys(func(ordinal int) bool { return l.keys[ordinal].isFrozen }), KeyGroups: []KeyGroup{}, Voids: l.ListVoids()}
 	for _, id := range slices.Sorted(maps.Keys(l.submitters)) {
 		submitter := l.submitters[id]
 		grantedKeys := l.selectKeys(func(ordinal int) bool { return !submitter.Revoked && submitter.grants.Bit(ordinal) == 1 })

@@ -21,10 +21,10 @@ func (l *Ledger) NewPayoutCheck(submitterID string) (PayoutCheck, error) {
 		}
 	}
 	return func(payout *receipt.Payout) error {
-		ordinal, err := l.AuthorizeEntry(receipt.TypeRequest, submitter, []byte(payout.KeyID), []byte(payout.RequestID))
-		if err != nil {
+		number, _ := l.FindActiveKey([]byte(payout.KeyID))
+		if err := l.AuthorizeEntry(receipt.TypeRequest, submitter, number, []byte(payout.RequestID)); err != nil {
 			return fmt.Errorf("key %s: %w", payout.KeyID, err)
 		}
-		return l.ChargeAmount(0, submitter, ordinal, payout.Amount)
+		return l.ChargeAmount(0, submitter, number, payout.Amount)
 	}, nil
 }

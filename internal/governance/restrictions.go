@@ -35,7 +35,7 @@ func (t *transaction) changeLimits(owner string, limits *limitSet, revision *uin
 	if current := limits.findLimit(limit.Currency); current != nil {
 		current.Limit, current.sinceMS = limit, t.timestampMS
 	} else {
-		*limits = append(*limits, activeLimit{limit, t.timestampMS, new(spendingWindow)})
+		*limits = append(*limits, activeLimit{limit, t.timestampMS})
 	}
 	if len(*limits) > MaxCurrencies {
 		return fmt.Errorf("%s would have limits in more than %d currencies", owner, MaxCurrencies)

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
+	"github.com/purlane/custody/internal/governance/keytable"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -34,7 +35,19 @@ func compareArrays[T ~[32]byte](a, b T) int { return bytes.Compare(a[:], b[:]) }
 // MarshalSnapshot writes the ledger's canonical encoding: a version, then the
 // keys, submitters, submitter keys, applied proposals, limits of keys and
 // restrictions of submitters, each after a count.
+// It has the spending, and says which keys are active.
 func (l *Ledger) MarshalSnapshot(builder *cryptobyte.Builder) {
+	l.marshalWithTables(builder, l.table, l.submitterTable)
+}
+
+// MarshalPermissions is MarshalSnapshot as if no key were active and nothing spent. It reads
+// only what proposals and epochs change, so requests can be charged while it runs.
+func (l *Ledger) MarshalPermissions(builder *cryptobyte.Builder) {
+	empty := keytable.New()
+	l.marshalWithTables(builder, empty, empty)
+}
+
+func (l *Ledger) marshalWithTables(builder *cryptobyte.Builder, keyTable, submitterTable *keytable.Table) {
 	addName := func(name string) {
 		builder.AddUint8(uint8(len(name)))
 		builder.AddBytes([]byte(name))
@@ -43,7 +56,8 @@ func (l *Ledger) MarshalSnapshot(builder *cryptobyte.Builder) {
 	builder.AddUint32(uint32(len(l.keys)))
 	for ordinal, key := range l.keys {
 		addName(l.keyIDs[ordinal])
-		builder.AddUint8(encodeFlag(flagActive, key.isActive) | encodeFlag(flagFrozen, key.isFrozen))
+		_, isActive := keyTable.Find([]byte(l.keyIDs[ordinal]))
+		builder.AddUint8(encodeFlag(flagActive, isActive) | encodeFlag(flagFrozen, key.isFrozen))
 		builder.AddUint64(key.lastFreezeMS)
 	}
 	builder.AddUint32(uint32(len(l.submitters)))
@@ -68,7 +82,7 @@ func (l *Ledger) MarshalSnapshot(builder *cryptobyte.Builder) {
 	builder.AddUint32(uint32(len(l.keys)))
 	for ordinal, key := range l.keys {
 		builder.AddUint32(uint32(ordinal))
-		key.limits.marshalLimits(builder)
+		key.limits.marshalLimits(builder, findSpender(keyTable, l.keyIDs[ordinal]))
 	}
 	builder.AddUint32(uint32(len(submitterIDs)))
 	for _, id := range submitterIDs {
@@ -77,31 +91,33 @@ func (l *Ledger) MarshalSnapshot(builder *cryptobyte.Builder) {
 		builder.AddUint64(submitter.lastWithdrawalMS)
 		addName(submitter.prefix)
 		builder.AddUint64(submitter.prefixSinceMS)
-		submitter.limits.marshalLimits(builder)
+		submitter.limits.marshalLimits(builder, findSpender(submitterTable, id))
 	}
 }
 
-func (s limitSet) marshalLimits(builder *cryptobyte.Builder) {
+func (s limitSet) marshalLimits(builder *cryptobyte.Builder, owner spender) {
 	builder.AddUint32(uint32(len(s)))
 	for _, limit := range s {
 		limit.marshalFields(builder)
 		builder.AddUint64(limit.sinceMS)
-		builder.AddUint32(uint32(len(limit.spending.buckets)))
-		for _, bucket := range limit.spending.buckets {
-			builder.AddUint64(bucket.lastMS)
-			builder.AddUint64(bucket.minorUnits)
+		buckets := owner.listBuckets(limit.Currency)
+		builder.AddUint32(uint32(len(buckets)))
+		for _, bucket := range buckets {
+			builder.AddUint64(bucket.LastMS)
+			builder.AddUint64(bucket.MinorUnits)
 		}
 	}
 }
 
 // ParseLedger reads the output of MarshalSnapshot from input, which it does not
-// retain.
+// retain. The caller activates the keys that were active, or restores the tables.
 func ParseLedger(genesis *protocol.Membership, input *cryptobyte.String) (*Ledger, error) {
 	var version uint8
 	if !input.ReadUint8(&version) || version != snapshotVersion {
 		return nil, fmt.Errorf("ledger snapshot has version %d, expected %d", version, snapshotVersion)
 	}
 	ledger := NewLedger(genesis)
+	ledger.restoredSpending = map[int][]pastSpending{}
 	if !ReadLists(input, ledger.readKey, ledger.readSubmitter, ledger.readKeyOwner, ledger.readAppliedDigest, ledger.readKeyLimits, ledger.readRestrictions) {
 		return nil, errors.New("ledger snapshot is truncated or inconsistent")
 	}
@@ -135,7 +151,7 @@ func (l *Ledger) readKey(input *cryptobyte.String) bool {
 	keyID := string(id)
 	l.keyOrdinals[keyID] = len(l.keys)
 	l.keyIDs = append(l.keyIDs, keyID)
-	l.keys = append(l.keys, keyStatus{isActive: flags&flagActive != 0, isFrozen: flags&flagFrozen != 0, lastFreezeMS: lastFreezeMS})
+	l.keys = append(l.keys, keyStatus{isFrozen: flags&flagFrozen != 0, lastFreezeMS: lastFreezeMS})
 	return true
 }
 
@@ -147,7 +163,7 @@ func (l *Ledger) readSubmitter(input *cryptobyte.String) bool {
 		!input.ReadUint64(&submitter.keySinceMS) || !input.ReadUint24LengthPrefixed(&grants) {
 		return false
 	}
-	submitter.Revoked, submitter.grants = flags&flagRevoked != 0, new(big.Int).SetBytes(grants)
+	submitter.id, submitter.Revoked, submitter.grants = string(id), flags&flagRevoked != 0, new(big.Int).SetBytes(grants)
 	l.submitters[string(id)] = submitter
 	return true
 }
@@ -173,7 +189,14 @@ func (l *Ledger) readAppliedDigest(input *cryptobyte.String) bool {
 
 func (l *Ledger) readKeyLimits(input *cryptobyte.String) bool {
 	var ordinal uint32
-	return input.ReadUint32(&ordinal) && int(ordinal) < len(l.keys) && readLimits(input, &l.keys[ordinal].limits)
+	if !input.ReadUint32(&ordinal) || int(ordinal) >= len(l.keys) {
+		return false
+	}
+	spending, ok := readLimits(input, &l.keys[ordinal].limits)
+	if len(spending) > 0 {
+		l.restoredSpending[int(ordinal)] = spending
+	}
+	return ok
 }
 
 func (l *Ledger) readRestrictions(input *cryptobyte.String) bool {
@@ -184,23 +207,25 @@ func (l *Ledger) readRestrictions(input *cryptobyte.String) bool {
 	submitter := l.submitters[string(id)]
 	ok := input.ReadUint64(&submitter.lastWithdrawalMS) && input.ReadUint8LengthPrefixed(&prefix) && input.ReadUint64(&submitter.prefixSinceMS)
 	submitter.prefix = string(prefix)
-	return ok && readLimits(input, &submitter.limits)
+	spending, hasLimits := readLimits(input, &submitter.limits)
+	addSubmitterSpending(l.submitterTable, submitter.id, spending)
+	return ok && hasLimits
 }
 
-func readLimits(input *cryptobyte.String, limits *limitSet) bool {
-	return ReadLists(input, func(input *cryptobyte.String) bool {
-		limit := activeLimit{spending: new(spendingWindow)}
-		ok := limit.readFields(input) && input.ReadUint64(&limit.sinceMS) && ReadLists(input, limit.spending.readBucket)
+func readLimits(input *cryptobyte.String, limits *limitSet) (spending []pastSpending, ok bool) {
+	ok = ReadLists(input, func(input *cryptobyte.String) bool {
+		var limit activeLimit
+		readBucket := func(input *cryptobyte.String) bool {
+			past := pastSpending{currency: limit.Currency}
+			isComplete := input.ReadUint64(&past.LastMS) && input.ReadUint64(&past.MinorUnits)
+			spending = append(spending, past)
+			return isComplete
+		}
+		isComplete := limit.readFields(input) && input.ReadUint64(&limit.sinceMS) && ReadLists(input, readBucket)
 		*limits = append(*limits, limit)
-		return ok
+		return isComplete
 	})
-}
-
-func (w *spendingWindow) readBucket(input *cryptobyte.String) bool {
-	var bucket spendingBucket
-	ok := input.ReadUint64(&bucket.lastMS) && input.ReadUint64(&bucket.minorUnits)
-	w.addAmount(bucket.lastMS, bucket.minorUnits)
-	return ok
+	return spending, ok
 }
 
 // MarshalRules writes the state that exists only after a rules entry: its block

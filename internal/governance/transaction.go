@@ -97,7 +97,7 @@ func (t *transaction) addSubmitter(operation *Operation) error {
 	if len(t.submitters) == MaxSubmitters {
 		return fmt.Errorf("cluster would have more than %d submitters", MaxSubmitters)
 	}
-	submitter := &Submitter{grants: new(big.Int)}
+	submitter := &Submitter{id: operation.SubmitterID, grants: new(big.Int)}
 	t.submitters[operation.SubmitterID] = submitter
 	return t.registerPublicKey(submitter, operation)
 }

@@ -5,21 +5,18 @@ import (
 
 	"github.com/purlane/custody/internal/crypto/dkg"
 	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/governance/keytable"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/receipt"
 )
 
-// activeKey is a payout key whose generation has ended.
+// activeKey is what the key table lacks of an independent key whose generation has ended.
 type activeKey struct {
-	ordinal         int // in the ledger
-	groupKey        frost.GroupKey
-	ceremonyID      uint64
-	activationIndex uint64
-	// headIndex is the key's latest entry. It belongs to the Apply goroutine,
-	// which copies it to readableHeadIndex, under the lock, once that entry is in
-	// the log.
-	headIndex, readableHeadIndex uint64
+	number     keytable.Number
+	ordinal    int // in the ledger
+	groupKey   frost.GroupKey
+	ceremonyID uint64
 }
 
 func (m *Machine) startKeyGeneration(origin location, keyIDs []string) error {
@@ -83,11 +80,11 @@ func (m *Machine) recordEffects(index uint64, effects dkg.Effects) {
 			continue
 		}
 		for i, keyID := range activation.KeyIDs {
-			ordinal, err := m.ledger.ActivateKey(keyID)
+			number, err := m.ledger.ActivateKey(keyID, activation.Keys[i].PublicKey, index)
 			if err != nil {
 				panic(fmt.Sprintf("state: ceremony %d activated a key that is not pending: %v", activation.CeremonyID, err))
 			}
-			m.addKey(&activeKey{ordinal, activation.Keys[i], activation.CeremonyID, index, index, index})
+			m.addKey(number, activation.Keys[i], activation.CeremonyID)
 			index++
 		}
 	}
@@ -96,7 +93,8 @@ func (m *Machine) recordEffects(index uint64, effects dkg.Effects) {
 	}
 }
 
-func (m *Machine) addKey(key *activeKey) {
+func (m *Machine) addKey(number keytable.Number, groupKey frost.GroupKey, ceremonyID uint64) {
+	key := &activeKey{number, int(m.table.Get(number).Ordinal), groupKey, ceremonyID}
 	m.keys = append(m.keys, make([]*activeKey, m.ledger.CountKeys()-len(m.keys))...)
 	m.keys[key.ordinal] = key
 	m.activationOrder = append(m.activationOrder, key)

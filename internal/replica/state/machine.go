@@ -11,6 +11,7 @@ import (
 	"github.com/purlane/custody/internal/crypto/dkg"
 	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/governance/keytable"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/storage"
@@ -48,6 +49,8 @@ type Machine struct {
 	genesis   *protocol.Membership
 	clusterID protocol.Digest
 	log       Log
+	// table is the ledger's. It has its own rules for concurrent use.
+	table     *keytable.Table
 	sequencer *requestSequencer // belongs to the Apply goroutine
 	// blockVersion selects the rules while Apply runs a block, which must yield the
 	// entries that it first yielded. It belongs to the Apply goroutine.
@@ -85,7 +88,7 @@ func New(genesis *protocol.Membership, log Log, snapshot []byte) (*Machine, erro
 		registry:  dkg.NewRegistry(genesis),
 		holders:   map[uint64]protocol.PartySet{},
 	}
-	m.sequencer = newRequestSequencer(m)
+	m.table, m.sequencer = m.ledger.GetKeyTable(), newRequestSequencer(m)
 	var expectedSize uint64
 	if snapshot != nil {
 		var err error

@@ -9,6 +9,7 @@ import (
 
 	"github.com/purlane/custody/internal/crypto/dkg"
 	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/governance/keytable"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 )
@@ -43,7 +44,9 @@ type Prepared struct {
 type requestBatch struct {
 	commitments [][sha256.Size]byte
 	messages    []checkedMessage
-	lookup      idLookup
+	// keyNumbers has keytable.Absent for a key that was not active yet.
+	keyNumbers []keytable.Number
+	lookup     idLookup
 }
 
 // checkedMessage is the result of binding a message to its request.
@@ -113,11 +116,13 @@ func (m *Machine) prepareBatch(envelope *protocol.Envelope) *requestBatch {
 	batch := &requestBatch{
 		commitments: make([][sha256.Size]byte, len(requests)),
 		messages:    make([]checkedMessage, len(requests)),
+		keyNumbers:  make([]keytable.Number, len(requests)),
 	}
 	ids := make([][]byte, len(requests))
 	for position := range requests {
 		request := &requests[position]
 		ids[position] = request.ID
+		batch.keyNumbers[position], _ = m.table.Find(request.KeyID)
 		if len(request.Opening) == 0 {
 			continue
 		}

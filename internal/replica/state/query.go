@@ -6,6 +6,7 @@ import (
 
 	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/governance/keytable"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
 )
@@ -21,14 +22,16 @@ type Key struct {
 	Frozen                     bool
 }
 
-func (m *Machine) describeKey(key *activeKey) Key {
+func (m *Machine) describeKey(number keytable.Number) Key {
+	stored := m.table.Get(number)
+	key := m.keys[stored.Ordinal]
 	return Key{
-		ID:              m.ledger.GetKeyID(key.ordinal),
+		ID:              string(stored.ID),
 		GroupKey:        &key.groupKey,
 		Holders:         m.holders[key.ceremonyID],
-		ActivationIndex: key.activationIndex,
-		HeadIndex:       key.readableHeadIndex,
-		Frozen:          m.ledger.IsFrozen(key.ordinal),
+		ActivationIndex: stored.ActivationIndex,
+		HeadIndex:       m.table.GetHead(number),
+		Frozen:          m.ledger.IsFrozen(number),
 	}
 }
 
@@ -36,22 +39,22 @@ func (m *Machine) describeKey(key *activeKey) Key {
 func (m *Machine) FindKey(id []byte) (Key, bool) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	ordinal, found := m.ledger.FindActiveKey(id)
+	number, found := m.ledger.FindActiveKey(id)
 	if !found {
 		return Key{}, false
 	}
-	return m.describeKey(m.keys[ordinal]), true
+	return m.describeKey(number), true
 }
 
 // DescribeKeyAccess returns who may use an active key and within which limits, or the zero value for any other ID.
 func (m *Machine) DescribeKeyAccess(id string) governance.KeyAccess {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	ordinal, found := m.ledger.FindActiveKey([]byte(id))
+	number, found := m.ledger.FindActiveKey([]byte(id))
 	if !found {
 		return governance.KeyAccess{}
 	}
-	return m.ledger.DescribeKeyAccess(ordinal)
+	return m.ledger.DescribeKeyAccess(number)
 }
 
 // ListVoids returns the voids of the applied blocks.
@@ -65,20 +68,16 @@ func (m *Machine) ListVoids() governance.Voids {
 func (m *Machine) ListKeys(offset, limit int) []Key {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	remaining := m.activationOrder[min(max(offset, 0), len(m.activationOrder)):]
-	keys := make([]Key, min(max(limit, 0), len(remaining)))
+	first := min(max(offset, 0), m.table.Count())
+	keys := make([]Key, min(max(limit, 0), m.table.Count()-first))
 	for i := range keys {
-		keys[i] = m.describeKey(remaining[i])
+		keys[i] = m.describeKey(keytable.Number(first + i))
 	}
 	return keys
 }
 
 // CountKeys returns the number of active payout keys.
-func (m *Machine) CountKeys() int {
-	m.mutex.RLock()
-	defer m.mutex.RUnlock()
-	return len(m.activationOrder)
-}
+func (m *Machine) CountKeys() int { return m.table.Count() }
 
 // GetLogKey returns the log key, once its ceremony has ended.
 func (m *Machine) GetLogKey() (*frost.GroupKey, bool) {
@@ -118,11 +117,11 @@ func (m *Machine) FindGrantedKey(submitterID string, keyID []byte) (Key, bool) {
 	if submitter == nil {
 		return Key{}, false
 	}
-	ordinal, err := m.ledger.CheckAccess(submitter, keyID)
-	if err != nil {
+	number, _ := m.ledger.FindActiveKey(keyID)
+	if m.ledger.CheckAccess(submitter, number) != nil {
 		return Key{}, false
 	}
-	return m.describeKey(m.keys[ordinal]), true
+	return m.describeKey(number), true
 }
 
 // WasApplied reports whether the envelope was applied. It is false again once

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/governance/keytable"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/receipt"
@@ -21,8 +22,7 @@ type requestSequencer struct {
 
 	firstIndex uint64 // of entries[0]
 	entries    []storage.Entry
-	entryKeys  []*activeKey // the keys of the request entries
-	buffer     []byte       // holds the Data of all entries
+	buffer     []byte // holds the Data of all entries
 }
 
 func newRequestSequencer(machine *Machine) *requestSequencer {
@@ -31,7 +31,6 @@ func newRequestSequencer(machine *Machine) *requestSequencer {
 		machine:    machine,
 		ownerTable: ownerTable{earlierOwners: make([]loggedRequest, 0, maxLookupSize), newOwners: make([]loggedRequest, 0, maxLookupSize)},
 		entries:    make([]storage.Entry, 0, protocol.MaxEnvelopeRequests),
-		entryKeys:  make([]*activeKey, 0, protocol.MaxEnvelopeRequests),
 		buffer:     make([]byte, 0, protocol.MaxEnvelopeRequests*maxEntrySize),
 	}
 }
@@ -41,12 +40,13 @@ func (s *requestSequencer) beginEnvelope(submitterID string, submitter *governan
 	clear(s.entries)
 	s.submitter, s.submitterID, s.batch = submitter, append(s.submitterID[:0], submitterID...), batch
 	s.firstIndex = s.machine.log.GetSize()
-	s.entries, s.entryKeys, s.buffer = s.entries[:0], s.entryKeys[:0], s.buffer[:0]
+	s.entries, s.buffer = s.entries[:0], s.buffer[:0]
+	s.machine.table.Prefetch(batch.keyNumbers)
 	return s.loadOwners(s.machine.log, s.machine.blockVersion, &batch.lookup)
 }
 
 // applyRequests is the serial bottleneck of the service. It allocates only the
-// outcome, and takes the lock once.
+// outcome, and takes no lock.
 func (m *Machine) applyRequests(origin location, prepared *Prepared) (*Outcome, error) {
 	envelope := prepared.Envelope
 	requestCount := len(envelope.Requests)
@@ -75,11 +75,7 @@ func (m *Machine) applyRequests(origin location, prepared *Prepared) (*Outcome, 
 	if err := m.appendEntries(origin, sequencer.entries); err != nil {
 		return nil, err
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, key := range sequencer.entryKeys {
-		key.readableHeadIndex = key.headIndex
-	}
+	m.table.PublishHeads()
 	return outcome.buildOutcome(), nil
 }
 
@@ -91,11 +87,11 @@ func (s *requestSequencer) sequenceRequest(kind protocol.EnvelopeKind, position 
 	var err error
 	switch {
 	case logged.index != 0:
-		err = s.checkLoggedRequest(kind, request, logged)
+		err = s.checkLoggedRequest(kind, position, request, logged)
 	case kind == protocol.KindRequests:
 		*logged, err = s.addRequest(position, request)
 	case kind == protocol.KindCancellations:
-		*logged, err = s.addCancellation(request)
+		*logged, err = s.addCancellation(position, request)
 	default:
 		err = errNotFound
 	}
@@ -105,14 +101,24 @@ func (s *requestSequencer) sequenceRequest(kind protocol.EnvelopeKind, position 
 	return logged.index, nil
 }
 
+// findKey returns the number of the key of the request at position, or keytable.Absent. It searches only
+// if Prepare found none: the key may have become active since, and a lookup's keyID comes from the log.
+func (s *requestSequencer) findKey(position int, keyID []byte) keytable.Number {
+	number := s.batch.keyNumbers[position]
+	if number == keytable.Absent {
+		number, _ = s.machine.table.Find(keyID)
+	}
+	return number
+}
+
 // checkLoggedRequest returns nil if logged answers request. Access comes first, so
 // that a submitter learns nothing about the messages of keys that it may not use.
-func (s *requestSequencer) checkLoggedRequest(kind protocol.EnvelopeKind, request *protocol.Request, logged *loggedRequest) error {
+func (s *requestSequencer) checkLoggedRequest(kind protocol.EnvelopeKind, position int, request *protocol.Request, logged *loggedRequest) error {
 	keyID := request.KeyID
 	if kind == protocol.KindLookups {
 		keyID = logged.keyID
 	}
-	if _, err := s.machine.ledger.CheckAccess(s.submitter, keyID); err != nil {
+	if err := s.machine.ledger.CheckAccess(s.submitter, s.findKey(position, keyID)); err != nil {
 		return err
 	}
 	switch {
@@ -129,8 +135,8 @@ func (s *requestSequencer) checkLoggedRequest(kind protocol.EnvelopeKind, reques
 	return nil
 }
 
-func (s *requestSequencer) addCancellation(request *protocol.Request) (loggedRequest, error) {
-	if _, err := s.machine.ledger.AuthorizeEntry(receipt.TypeCancellation, s.submitter, request.KeyID, request.ID); err != nil {
+func (s *requestSequencer) addCancellation(position int, request *protocol.Request) (loggedRequest, error) {
+	if err := s.machine.ledger.AuthorizeEntry(receipt.TypeCancellation, s.submitter, s.findKey(position, request.KeyID), request.ID); err != nil {
 		return loggedRequest{}, err
 	}
 	entry := receipt.CancellationEntry{TimestampMS: s.machine.timestampMS, KeyID: request.KeyID, RequestID: request.ID, SubmitterID: s.submitterID}
@@ -140,8 +146,8 @@ func (s *requestSequencer) addCancellation(request *protocol.Request) (loggedReq
 }
 
 func (s *requestSequencer) addRequest(position int, request *protocol.Request) (loggedRequest, error) {
-	ordinal, err := s.machine.ledger.AuthorizeEntry(receipt.TypeRequest, s.submitter, request.KeyID, request.ID)
-	if err != nil {
+	number := s.findKey(position, request.KeyID)
+	if err := s.machine.ledger.AuthorizeEntry(receipt.TypeRequest, s.submitter, number, request.ID); err != nil {
 		return loggedRequest{}, err
 	}
 	message := &s.batch.messages[position]
@@ -159,20 +165,19 @@ func (s *requestSequencer) addRequest(position int, request *protocol.Request) (
 			return loggedRequest{}, earlyReplacementError{err}
 		}
 	}
-	if err := s.machine.ledger.ChargeAmount(s.machine.timestampMS, s.submitter, ordinal, message.amount); err != nil {
+	if err := s.machine.ledger.ChargeAmount(s.machine.timestampMS, s.submitter, number, message.amount); err != nil {
 		return loggedRequest{}, err
 	}
-	key := s.machine.keys[ordinal]
+	index := s.firstIndex + uint64(len(s.entries))
 	entry := receipt.RequestEntry{
 		TimestampMS:   s.machine.timestampMS,
-		PreviousIndex: key.headIndex,
-		PublicKey:     key.groupKey.PublicKey,
+		PreviousIndex: s.machine.table.ReplaceHead(number, index),
+		PublicKey:     s.machine.table.GetPublicKey(number),
 		Commitment:    s.batch.commitments[position],
 		KeyID:         request.KeyID,
 		RequestID:     request.ID,
 		SubmitterID:   s.submitterID,
 	}
-	key.headIndex = s.firstIndex + uint64(len(s.entries))
 	start := len(s.buffer)
 	s.buffer = entry.Append(s.buffer)
 	s.entries = append(s.entries, storage.Entry{
@@ -181,8 +186,7 @@ func (s *requestSequencer) addRequest(position int, request *protocol.Request) (
 		AttachmentOffset: request.OpeningOffset,
 		Attachment:       request.Opening,
 	})
-	s.entryKeys = append(s.entryKeys, key)
-	return loggedRequest{index: key.headIndex, requestID: request.ID, keyID: request.KeyID, salt: request.Opening[:protocol.SaltSize], commitment: entry.Commitment}, nil
+	return loggedRequest{index: index, requestID: request.ID, keyID: request.KeyID, salt: request.Opening[:protocol.SaltSize], commitment: entry.Commitment}, nil
 }
 
 // checkFirstPayout returns an error unless the ID at position of the lookup is logged as a request

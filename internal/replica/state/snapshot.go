@@ -53,8 +53,8 @@ func (m *Machine) MarshalSnapshot() []byte {
 		builder.AddUint32(uint32(key.ordinal))
 		addGroupKey(builder, &key.groupKey)
 		builder.AddUint64(key.ceremonyID)
-		builder.AddUint64(key.activationIndex)
-		builder.AddUint64(key.headIndex)
+		builder.AddUint64(m.table.Get(key.number).ActivationIndex)
+		builder.AddUint64(m.table.GetHead(key.number))
 	}
 	builder.AddUint32(uint32(len(m.holders)))
 	for _, ceremonyID := range slices.Sorted(maps.Keys(m.holders)) {
@@ -149,6 +149,7 @@ func (m *Machine) restoreSnapshot(input cryptobyte.String) (logSize uint64, err 
 	if m.ledger, err = governance.ParseLedger(m.genesis, &input); err != nil {
 		return 0, err
 	}
+	m.table = m.ledger.GetKeyTable()
 	ok := governance.ReadLists(&input, m.readLogKey, m.readKey, m.readHolders, newIndexReader(&m.ceremonyIndexes), m.readDecision, m.readAppliedEnvelope) &&
 		m.ledger.ReadMemberships(&input)
 	if ok && version == snapshotVersion4 {
@@ -167,14 +168,22 @@ func (m *Machine) readLogKey(input *cryptobyte.String) bool {
 }
 
 func (m *Machine) readKey(input *cryptobyte.String) bool {
-	key := new(activeKey)
 	var ordinal uint32
-	if !input.ReadUint32(&ordinal) || int(ordinal) >= m.ledger.CountKeys() || !readGroupKey(input, &key.groupKey) ||
-		!input.ReadUint64(&key.ceremonyID) || !input.ReadUint64(&key.activationIndex) || !input.ReadUint64(&key.headIndex) {
+	var groupKey frost.GroupKey
+	var ceremonyID, activationIndex, headIndex uint64
+	if !input.ReadUint32(&ordinal) || int(ordinal) >= m.ledger.CountKeys() || !readGroupKey(input, &groupKey) ||
+		!input.ReadUint64(&ceremonyID) || !input.ReadUint64(&activationIndex) || !input.ReadUint64(&headIndex) {
 		return false
 	}
-	key.ordinal, key.readableHeadIndex = int(ordinal), key.headIndex
-	m.addKey(key)
+	number, err := m.ledger.ActivateKey(m.ledger.GetKeyID(int(ordinal)), groupKey.PublicKey, activationIndex)
+	if err != nil {
+		return false
+	}
+	if headIndex != activationIndex {
+		m.table.ReplaceHead(number, headIndex)
+		m.table.PublishHeads()
+	}
+	m.addKey(number, groupKey, ceremonyID)
 	return true
 }
 

@@ -1,0 +1,89 @@
+package governance
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/purlane/custody/internal/governance/keytable"
+	"github.com/purlane/custody/receipt"
+)
+
+// spender addresses the spending of a key or submitter. A limit that replaces another
+// in the same currency inherits that spending. number is keytable.Absent before a submitter's first charge.
+type spender struct {
+	table  *keytable.Table
+	number keytable.Number
+}
+
+func findSpender(table *keytable.Table, id string) spender {
+	number, _ := table.Find([]byte(id))
+	return spender{table, number}
+}
+
+func (s spender) getSpent(currency receipt.Currency, timestampMS uint64) uint64 {
+	if s.number == keytable.Absent {
+		return 0
+	}
+	return s.table.GetSpent(s.number, currency, timestampMS)
+}
+
+func (s spender) listBuckets(currency receipt.Currency) []keytable.Bucket {
+	if s.number == keytable.Absent {
+		return nil
+	}
+	return s.table.ListBuckets(s.number, currency)
+}
+
+// clearSpending forgets the spending of each independent key and submitter whose limits operations remove.
+func (l *Ledger) clearSpending(operations []Operation) {
+	for i := range operations {
+		operation := &operations[i]
+		if operation.Kind != KindRemoveLimits {
+			continue
+		}
+		if number, found := l.submitterTable.Find([]byte(operation.SubmitterID)); found {
+			l.submitterTable.ClearSpending(number)
+		}
+		for _, keyID := range operation.keyIDs {
+			if number, found := l.table.Find([]byte(keyID)); found && l.table.Get(number).Namespace == 0 {
+				l.table.ClearSpending(number)
+			}
+		}
+	}
+}
+
+// pastSpending is a bucket on its way to another table.
+type pastSpending struct {
+	currency receipt.Currency
+	keytable.Bucket
+}
+
+func addPastSpending(table *keytable.Table, number keytable.Number, spending []pastSpending) {
+	for _, past := range spending {
+		table.AddSpending(number, receipt.Amount{Currency: past.currency, MinorUnits: past.MinorUnits}, past.LastMS)
+	}
+}
+
+func addSubmitterSpending(table *keytable.Table, id string, spending []pastSpending) {
+	if len(spending) > 0 {
+		addPastSpending(table, table.Add(keytable.Key{ID: []byte(id)}), spending)
+	}
+}
+
+// CanonicalizeTables makes the pages of the tables the same at all replicas, whichever snapshot
+// without pages each has restored. It runs once, at the start of block version 5.
+func (l *Ledger) CanonicalizeTables(timestampMS uint64) {
+	sorted := keytable.New()
+	for _, id := range slices.Sorted(maps.Keys(l.submitters)) {
+		var spending []pastSpending
+		for _, limit := range l.submitters[id].limits {
+			for _, bucket := range findSpender(l.submitterTable, id).listBuckets(limit.Currency) {
+				spending = append(spending, pastSpending{limit.Currency, bucket})
+			}
+		}
+		addSubmitterSpending(sorted, id, spending)
+	}
+	l.submitterTable = sorted
+	l.submitterTable.Canonicalize(timestampMS)
+	l.table.Canonicalize(timestampMS)
+}
