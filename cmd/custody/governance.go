@@ -192,6 +192,9 @@ func (c *submitCommand) Run(ctx context.Context) error {
 	if keyCount := len(proposal.ListCreatedKeys()); keyCount > 0 {
 		fmt.Printf("Its %d keys appear in \"custody keys list\" once they are generated\n", keyCount)
 	}
+	for _, name := range proposal.ListCreatedNamespaces() {
+		fmt.Printf("Keys of %s can be created once \"custody governance list\" shows its root key\n", name)
+	}
 	if submit.HasVoid(proposal) {
 		if err := submit.WaitUntilBinding(ctx, membership, index); err != nil {
 			return err

@@ -26,6 +26,7 @@ type proposeCommand struct {
 	previewFlags
 
 	CreateKeys       createKeysCommand       `cmd:"" help:"Generate payout keys under new IDs (5 approvals)."`
+	CreateNamespace  createNamespaceCommand  `cmd:"" help:"Let a submitter create keys whose IDs have a prefix (5 approvals)."`
 	AddSubmitter     addSubmitterCommand     `cmd:"" help:"Register a submitter (5 approvals)."`
 	RotateSubmitter  rotateSubmitterCommand  `cmd:"" help:"Replace a submitter's public key (5 approvals)."`
 	RevokeSubmitter  revokeSubmitterCommand  `cmd:"" help:"Revoke a submitter permanently (3 approvals)."`
@@ -109,8 +110,8 @@ func (c *proposeCommand) writeFile(ctx context.Context, membership *protocol.Mem
 
 // keySelection names keys on the command line, in a file, or both.
 type keySelection struct {
-	Keys     []string `arg:"" optional:"" help:"Key IDs, or ranges such as 'key-{0..1999}'."`
-	KeysFile string   `help:"File with one key ID or range a line." placeholder:"FILE"`
+	Keys     []string `arg:"" optional:"" help:"Key IDs, ranges such as 'key-{0..1999}', or namespaces such as 'merchant-*'."`
+	KeysFile string   `help:"File with one key ID, range or namespace a line." placeholder:"FILE"`
 }
 
 // proposeForKeys proposes one operation on the selected keys for each of builders.

@@ -46,7 +46,8 @@ func compressKeyIDs(keyIDs []string) []string {
 	return patterns
 }
 
-// ExpandKeyPatterns returns the validated key IDs that the patterns name.
+// ExpandKeyPatterns returns the validated key IDs that the patterns name. A namespace
+// stays one name, PREFIX*.
 func ExpandKeyPatterns(patterns []string) ([]string, error) {
 	var keyIDs []string
 	for _, pattern := range patterns {
@@ -58,7 +59,7 @@ func ExpandKeyPatterns(patterns []string) ([]string, error) {
 			}
 		}
 		// The last ID of a range is its longest.
-		if err := protocol.ValidateName("key_id", expansion[len(expansion)-1]); err != nil {
+		if err := protocol.ValidateKeyName(expansion[len(expansion)-1]); err != nil {
 			return nil, fmt.Errorf("%q: %w", pattern, err)
 		}
 		keyIDs = append(keyIDs, expansion...)

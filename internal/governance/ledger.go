@@ -70,7 +70,10 @@ type permissions struct {
 	keyIDs      []string    // by ordinal
 	keys        []keyStatus // by ordinal
 	keyOrdinals map[string]int
-	submitters  map[string]*Submitter
+	namespaces  protocol.PrefixMap[*Namespace]
+	// exceptionCount is the number of derived keys among keys.
+	exceptionCount int
+	submitters     map[string]*Submitter
 	// keyOwners maps every submitter key, replaced ones too, to its submitter.
 	keyOwners map[[ed25519.PublicKeySize]byte]string
 	// pending is the approved membership of the next epoch, or nil.
@@ -290,13 +293,15 @@ func (l *Ledger) runTransaction(timestampMS uint64, proposal *Proposal) (*transa
 
 func (p *permissions) clonePermissions() permissions {
 	return permissions{
-		keyIDs:       slices.Clip(p.keyIDs),
-		keys:         slices.Clone(p.keys),
-		keyOrdinals:  maps.Clone(p.keyOrdinals),
-		submitters:   maps.Clone(p.submitters),
-		keyOwners:    maps.Clone(p.keyOwners),
-		pending:      p.pending,
-		lastChangeMS: p.lastChangeMS,
-		dealtKeys:    slices.Clip(p.dealtKeys),
+		keyIDs:         slices.Clip(p.keyIDs),
+		keys:           slices.Clone(p.keys),
+		keyOrdinals:    maps.Clone(p.keyOrdinals),
+		namespaces:     p.namespaces,
+		exceptionCount: p.exceptionCount,
+		submitters:     maps.Clone(p.submitters),
+		keyOwners:      maps.Clone(p.keyOwners),
+		pending:        p.pending,
+		lastChangeMS:   p.lastChangeMS,
+		dealtKeys:      slices.Clip(p.dealtKeys),
 	}
 }

@@ -12,23 +12,34 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 )
 
-// Listing is the public part of a Ledger. Its key lists hold IDs and ranges.
+// Listing is the public part of a Ledger. Its key lists hold IDs, ranges and namespaces.
 type Listing struct {
 	Submitters []ListedSubmitter `json:"submitters"`
 	FrozenKeys []string          `json:"frozen_keys"`
-	// KeyGroups partitions all keys by their limits and by whether they are frozen.
+	Namespaces []ListedNamespace `json:"namespaces"`
+	// KeyGroups partitions the keys by their limits and by whether they are frozen. A namespace
+	// stands for those of its keys that are not listed.
 	KeyGroups []KeyGroup `json:"key_groups"`
 	Voids     Voids      `json:"voids"`
 }
 
 // ListedSubmitter is one submitter of a Listing.
 type ListedSubmitter struct {
-	ID          string               `json:"submitter_id"`
-	PublicKey   ed25519.PublicKey    `json:"public_key"`
-	Revoked     bool                 `json:"revoked"`
-	Prefix      string               `json:"request_id_prefix"`
-	GrantedKeys []string             `json:"granted_keys"`
-	Limits      []protocol.Allowance `json:"limits"`
+	ID          string            `json:"submitter_id"`
+	PublicKey   ed25519.PublicKey `json:"public_key"`
+	Revoked     bool              `json:"revoked"`
+	Prefix      string            `json:"request_id_prefix"`
+	GrantedKeys []string          `json:"granted_keys"`
+	// WithdrawnKeys are the keys of its granted namespaces that it may not use.
+	WithdrawnKeys []string             `json:"withdrawn_keys,omitempty"`
+	Limits        []protocol.Allowance `json:"limits"`
+}
+
+// ListedNamespace is one namespace of a Listing. RootKey is empty until its generation has ended.
+type ListedNamespace struct {
+	Prefix  string `json:"prefix"`
+	MaxKeys int    `json:"max_keys"`
+	RootKey []byte `json:"root_key"`
 }
 
 // KeyGroup is a set of keys of which each has the same limits, and all or none are frozen.
@@ -40,15 +51,29 @@ type KeyGroup struct {
 
 // BuildListing returns the submitters, grants, freezes, limits and voids.
 func (l *Ledger) BuildListing() Listing {
-	listing := Listing{Submitters: []ListedSubmitter{}, FrozenKeys: l.selectKeys(func(ordinal int) bool { return l.keys[ordinal].isFrozen }), KeyGroups: []KeyGroup{}, Voids: l.ListVoids()}
+	listing := Listing{Submitters: []ListedSubmitter{}, Namespaces: []ListedNamespace{}, KeyGroups: []KeyGroup{}, Voids: l.ListVoids()}
+	listing.FrozenKeys = l.selectKeys(func(ordinal int) bool { return l.keys[ordinal].isFrozen })
 	for _, id := range slices.Sorted(maps.Keys(l.submitters)) {
 		submitter := l.submitters[id]
-		grantedKeys := l.selectKeys(func(ordinal int) bool { return !submitter.Revoked && submitter.grants.Bit(ordinal) == 1 })
-		listing.Submitters = append(listing.Submitters, ListedSubmitter{id, submitter.PublicKey, submitter.Revoked, submitter.prefix, grantedKeys, submitter.limits.listBounds()})
+		granted, withdrawn := l.listGrants(submitter)
+		if submitter.Revoked {
+			granted, withdrawn = []string{}, nil
+		}
+		listing.Submitters = append(listing.Submitters, ListedSubmitter{id, submitter.PublicKey, submitter.Revoked, submitter.prefix, granted, withdrawn, submitter.limits.listBounds()})
+	}
+	for _, namespace := range l.namespaces.IterateAll() {
+		listed := ListedNamespace{Prefix: namespace.Prefix, MaxKeys: namespace.MaxKeys}
+		if namespace.Root != nil {
+			listed.RootKey = namespace.Root.PublicKey[:]
+		}
+		listing.Namespaces = append(listing.Namespaces, listed)
 	}
 	groupIndexes := map[string]int{}
 	for ordinal, key := range l.keys {
-		limits := key.limits.listBounds()
+		limits := l.findLimits(l.keyIDs[ordinal]).listBounds()
+		if parent := l.findParent(l.keyIDs[ordinal]); parent != nil && l.keys[parent.ordinal].isFrozen {
+			key.isFrozen = true
+		}
 		description := fmt.Sprint(limits, key.isFrozen)
 		if _, exists := groupIndexes[description]; !exists {
 			groupIndexes[description] = len(listing.KeyGroups)
@@ -85,7 +110,16 @@ func (l Listing) String() string {
 		writeField(&text, "public key", base64.StdEncoding.EncodeToString(submitter.PublicKey))
 		writeField(&text, "request IDs", describePrefix(submitter.Prefix))
 		writeField(&text, "keys", submitter.GrantedKeys...)
+		if len(submitter.WithdrawnKeys) > 0 {
+			writeField(&text, "except", submitter.WithdrawnKeys...)
+		}
 		writeField(&text, "limits", describeLimits(submitter.Limits)...)
+		text.WriteString("\n")
+	}
+	for _, namespace := range l.Namespaces {
+		fmt.Fprintf(&text, "Namespace %s%s\n", namespace.Prefix, protocol.NamespaceSuffix)
+		writeField(&text, "max keys", fmt.Sprint(namespace.MaxKeys))
+		writeField(&text, "root key", cmp.Or(base64.StdEncoding.EncodeToString(namespace.RootKey), "in generation"))
 		text.WriteString("\n")
 	}
 	for _, group := range l.KeyGroups {

@@ -38,7 +38,8 @@ const (
 	// KindPrecondition changes nothing. It can only be the last operation; see AddPrecondition.
 	KindPrecondition Kind = 17
 	// KindActivateRules is the only operation of its proposal; see FindActivation.
-	KindActivateRules Kind = 18
+	KindActivateRules   Kind = 18
+	KindCreateNamespace Kind = 19
 )
 
 // kindSpec holds a kind's quorum and says which fields of Operation it uses.
@@ -73,6 +74,7 @@ var kindSpecs = map[Kind]kindSpec{
 	KindVoidPayouts:     {name: "void-payouts", quorum: protocol.WeakQuorum, hasSubmitter: true, firstRules: protocol.BlockVersion3},
 	KindPrecondition:    {name: "precondition", quorum: protocol.WeakQuorum, firstRules: protocol.BlockVersion4},
 	KindActivateRules:   {name: "activate-rules", quorum: protocol.Quorum, firstRules: protocol.BlockVersion5},
+	KindCreateNamespace: {name: "create-namespace", quorum: protocol.Quorum, hasKeys: true, firstRules: protocol.BlockVersion5},
 	KindCancelChange:    {name: "cancel-change", quorum: protocol.WeakQuorum},
 }
 
@@ -80,12 +82,13 @@ var kindSpecs = map[Kind]kindSpec{
 func (k Kind) String() string { return kindSpecs[k].name }
 
 // Operation is one change of keys or permissions. Every keyIDs parameter of its
-// constructors accepts ranges, such as "key-{0..99}", as well as single IDs.
+// constructors accepts ranges, such as "key-{0..99}", as well as single IDs and,
+// except in CreateKeys, namespaces such as "merchant-*".
 type Operation struct {
 	Kind        Kind
 	SubmitterID string
 	PublicKey   ed25519.PublicKey
-	// KeyPatterns holds key IDs and ranges of key IDs.
+	// KeyPatterns holds key IDs, ranges of key IDs and namespaces.
 	KeyPatterns []string
 	// Limit belongs to KindSetLimits, and Prefix to KindSetPrefix.
 	Limit  Limit
@@ -104,6 +107,8 @@ type Operation struct {
 	// that the excluded parties count as faulty until they are upgraded.
 	RulesVersion    uint8
 	ExcludedParties protocol.PartySet
+	// MaxKeys belongs to KindCreateNamespace.
+	MaxKeys uint64
 
 	keyIDs []string // KeyPatterns expanded; set by parseOperation
 }
@@ -167,7 +172,7 @@ func SetPrefix(submitterID, prefix string) Operation {
 	return Operation{Kind: KindSetPrefix, SubmitterID: submitterID, Prefix: prefix}
 }
 
-// ListKeyIDs returns the keys that a parsed operation names. The caller must not modify them.
+// ListKeyIDs returns the keys and namespaces that a parsed operation names. The caller must not modify them.
 func (o *Operation) ListKeyIDs() []string { return o.keyIDs }
 
 // marshalFields writes kind (1), submitter_id (1 + n), public key (1 + n) and the key
@@ -175,7 +180,8 @@ func (o *Operation) ListKeyIDs() []string { return o.keyIDs }
 // KindSetLimits appends its limit (19), and KindSetPrefix its prefix (1 + n).
 // KindCancelChange appends its epoch (4), and KindChangeMembers that, the moved parties (1)
 // and the parties. KindVoidPayouts appends since_ms (8), and KindPrecondition its digest (32).
-// KindActivateRules appends its block version (1) and the excluded parties (1).
+// KindActivateRules appends its block version (1) and the excluded parties (1), and
+// KindCreateNamespace max_keys (8).
 func (o *Operation) marshalFields(builder *cryptobyte.Builder) {
 	builder.AddUint8(uint8(o.Kind))
 	addShortBytes(builder, []byte(o.SubmitterID))
@@ -210,6 +216,9 @@ func (o *Operation) marshalFields(builder *cryptobyte.Builder) {
 		builder.AddUint8(o.RulesVersion)
 		builder.AddUint8(uint8(o.ExcludedParties))
 	}
+	if o.Kind == KindCreateNamespace {
+		builder.AddUint64(o.MaxKeys)
+	}
 }
 
 // readNumbers reads the fields of fixed size that follow the key patterns.
@@ -225,6 +234,8 @@ func (o *Operation) readNumbers(input *cryptobyte.String) bool {
 		return input.CopyBytes(o.RevisionsDigest[:])
 	case KindActivateRules:
 		return input.ReadUint8(&o.RulesVersion) && input.ReadUint8((*uint8)(&o.ExcludedParties))
+	case KindCreateNamespace:
+		return input.ReadUint64(&o.MaxKeys)
 	default:
 		return true
 	}
@@ -297,7 +308,7 @@ func (o *Operation) validateFields() error {
 	if spec.hasPublicKey {
 		return validatePublicKey(o.PublicKey)
 	}
-	return nil
+	return o.validateNamespaces()
 }
 
 // validatePublicKey refuses points of small order, under which anybody can

@@ -89,6 +89,10 @@ func (p *permissions) listRevisions(operation *Operation, addsSubmitter bool) (r
 	case kindSpecs[kind].hasOwner && operation.SubmitterID == "":
 		for _, keyID := range operation.keyIDs {
 			revisions = append(revisions, p.getKeyStatus(keyID).limitsRevision)
+			// A derived key's own limits lift the default ones.
+			if parent := p.findParent(keyID); parent != nil {
+				revisions = append(revisions, p.keys[parent.ordinal].limitsRevision)
+			}
 		}
 	case kindSpecs[kind].hasOwner:
 		return []uint64{submitter.limitsRevision}

@@ -133,15 +133,19 @@ func (p *Proposal) GetQuorum() int {
 	return quorum
 }
 
-// ListCreatedKeys returns the IDs of the keys that the proposal creates.
-func (p *Proposal) ListCreatedKeys() []string {
-	var keyIDs []string
+// ListCreatedKeys returns the IDs of the independent keys that the proposal creates.
+func (p *Proposal) ListCreatedKeys() []string { return p.listNames(KindCreateKeys) }
+
+// ListCreatedNamespaces returns PREFIX* of each namespace that the proposal creates.
+func (p *Proposal) ListCreatedNamespaces() []string { return p.listNames(KindCreateNamespace) }
+
+func (p *Proposal) listNames(kind Kind) (names []string) {
 	for i := range p.Operations {
-		if p.Operations[i].Kind == KindCreateKeys {
-			keyIDs = append(keyIDs, p.Operations[i].keyIDs...)
+		if p.Operations[i].Kind == kind {
+			names = append(names, p.Operations[i].keyIDs...)
 		}
 	}
-	return keyIDs
+	return names
 }
 
 // CheckCluster returns an error unless the proposal is for membership's cluster.

@@ -14,8 +14,12 @@ func (l *Ledger) BuildReplacement(oldID, newID string, key ed25519.PublicKey) ([
 		return nil, fmt.Errorf("submitter %q does not exist", oldID)
 	}
 	operations := []Operation{RevokeSubmitter(oldID), AddSubmitter(newID, key)}
-	if granted := l.selectKeys(func(ordinal int) bool { return old.grants.Bit(ordinal) == 1 }); len(granted) > 0 {
+	granted, withdrawn := l.listGrants(old)
+	if len(granted) > 0 {
 		operations = append(operations, GrantKeys(newID, granted))
+	}
+	if len(withdrawn) > 0 {
+		operations = append(operations, WithdrawKeys(newID, withdrawn))
 	}
 	for _, limit := range old.limits {
 		operations = append(operations, SetLimits(newID, nil, limit.Limit))

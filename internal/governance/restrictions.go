@@ -23,7 +23,7 @@ func (t *transaction) recordWidening(subject string, sinceMS uint64) error {
 }
 
 // changeLimits applies a KindSetLimits or KindRemoveLimits operation to limits.
-// It judges widening against original, the limits before the proposal, so that
+// It judges widening against original, the limits that applied before the proposal, so that
 // one proposal can give an unlimited owner several currencies.
 func (t *transaction) changeLimits(owner string, limits *limitSet, revision *uint64, original limitSet, operation *Operation) error {
 	if operation.Kind == KindRemoveLimits {
@@ -56,11 +56,12 @@ func (t *transaction) changeLimits(owner string, limits *limitSet, revision *uin
 
 func (t *transaction) changeKeyLimits(operation *Operation) error {
 	return t.forEachKey(operation.keyIDs, func(ordinal int) error {
-		var original limitSet
-		if ordinal < len(t.original.keys) {
-			original = t.original.keys[ordinal].limits
+		name, key := t.keyIDs[ordinal], &t.keys[ordinal]
+		// A derived key's first limit ends all of its default ones, which can narrow even if that limit widens.
+		if len(key.limits) == 0 && operation.Kind == KindSetLimits && t.findParent(name) != nil {
+			key.limitsRevision = t.getNextRevision(key.limitsRevision)
 		}
-		return t.changeLimits("key "+t.keyIDs[ordinal], &t.keys[ordinal].limits, &t.keys[ordinal].limitsRevision, original, operation)
+		return t.changeLimits("key "+name, &key.limits, &key.limitsRevision, t.original.findLimits(name), operation)
 	})
 }
 

@@ -46,12 +46,16 @@ func (l *Ledger) StartRules(blockVersion uint8) error {
 	return nil
 }
 
-// CheckKinds returns an error if proposal has a kind of operation that the current
+// CheckKinds returns an error if proposal has a kind of operation, or a namespace, that the current
 // rules lack. Under those rules, it is a proposal that cannot be parsed.
 func (l *Ledger) CheckKinds(proposal *Proposal) error {
 	for i := range proposal.Operations {
 		spec := kindSpecs[proposal.Operations[i].Kind]
-		if blockVersion := max(spec.firstRules, proposal.ActivatedVersion); blockVersion > l.rulesVersion {
+		blockVersion := max(spec.firstRules, proposal.ActivatedVersion)
+		if proposal.Operations[i].namesNamespace() {
+			blockVersion = kindSpecs[KindCreateNamespace].firstRules
+		}
+		if blockVersion > l.rulesVersion {
 			return fmt.Errorf("operation %d (%s) needs block version %d, which the cluster has not reached", i+1, spec.name, blockVersion)
 		}
 	}

@@ -88,7 +88,42 @@ func (p *Proposal) Describe(membership *protocol.Membership) string {
 	if keyCount := p.countUnlimitedKeys(); keyCount > 0 {
 		fmt.Fprintf(&text, "\n%d of the new keys will have no spending limits: for a submitter without limits, they will sign any amount and any message.\n", keyCount)
 	}
+	for _, name := range p.ListCreatedNamespaces() {
+		if !p.setsLimitsOf(name) {
+			fmt.Fprintf(&text, "\nThe keys of %s will have no spending limits: for a submitter without limits, they will sign any amount and any message.\n", name)
+		}
+	}
 	return text.String()
+}
+
+// setsLimitsOf reports whether the last operation on the limits of name sets one.
+func (p *Proposal) setsLimitsOf(name string) bool {
+	for _, operation := range slices.Backward(p.Operations) {
+		if kindSpecs[operation.Kind].hasOwner && slices.Contains(operation.keyIDs, name) {
+			return operation.Kind == KindSetLimits
+		}
+	}
+	return false
+}
+
+// describeNamespaces says what an operation that names a namespace means for its keys.
+func (o *Operation) describeNamespaces(text *strings.Builder) {
+	const multiplied = "so new keys multiply it, unless their submitter has a limit of its own"
+	switch o.Kind {
+	case KindCreateNamespace:
+		writeField(text, "max keys", fmt.Sprint(o.MaxKeys))
+		writeField(text, "effect", "a submitter that is granted the namespace creates keys in it without the operators", "a limit of the namespace applies to each key, "+multiplied)
+	case KindGrantKeys:
+		writeField(text, "namespace", "the submitter can create keys in it and use all its keys, including any that were withdrawn singly", "its limit applies to each key, "+multiplied)
+	case KindSetLimits:
+		writeField(text, "namespace", "the limit applies to each key, "+multiplied, "a key that has its own limits keeps them")
+	case KindRemoveLimits:
+		writeField(text, "namespace", "a key that has its own limits keeps them")
+	case KindUnfreezeKeys:
+		writeField(text, "namespace", "a key that was frozen singly stays frozen")
+	default:
+		writeField(text, "namespace", "this covers all its keys, and the creation of new ones")
+	}
 }
 
 func (o *Operation) describeFields(text *strings.Builder) {
@@ -99,8 +134,13 @@ func (o *Operation) describeFields(text *strings.Builder) {
 		writeField(text, "public key", base64.StdEncoding.EncodeToString(o.PublicKey))
 	}
 	if len(o.keyIDs) > 0 {
-		writeField(text, "key count", strconv.Itoa(len(o.keyIDs)))
+		if !o.namesNamespace() {
+			writeField(text, "key count", strconv.Itoa(len(o.keyIDs)))
+		}
 		writeField(text, "keys", o.KeyPatterns...)
+	}
+	if o.namesNamespace() {
+		o.describeNamespaces(text)
 	}
 	switch o.Kind {
 	case KindSetLimits:
@@ -108,6 +148,9 @@ func (o *Operation) describeFields(text *strings.Builder) {
 		writeField(text, "refused", "currencies without a limit, and messages that are not payouts")
 	case KindRemoveLimits:
 		writeField(text, "new limit", o.DescribeValue())
+		if o.SubmitterID == "" {
+			writeField(text, "exception", "a single key of a namespace returns to the limits of that namespace")
+		}
 	case KindSetPrefix:
 		writeField(text, "request IDs", describePrefix(o.Prefix))
 	case KindVoidPayouts:
@@ -139,6 +182,8 @@ func (o *Operation) DescribeValue() string {
 		return "since " + formatTime(o.SinceMS)
 	case KindActivateRules:
 		return fmt.Sprint("version ", o.RulesVersion)
+	case KindCreateNamespace:
+		return fmt.Sprintf("at most %d keys", o.MaxKeys)
 	default:
 		return ""
 	}

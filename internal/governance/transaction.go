@@ -20,12 +20,16 @@ type transaction struct {
 	timestampMS  uint64 // of the block
 	// widenedSubject names a limit or prefix that the proposal widens, if there is one.
 	widenedSubject string
+	// hasDerivedKey is nil in a ledger that lacks activations.
+	hasDerivedKey func(keyID string) bool
 }
 
 func (t *transaction) applyOperation(operation *Operation) error {
 	switch operation.Kind {
 	case KindCreateKeys:
 		return t.createKeys(operation.keyIDs)
+	case KindCreateNamespace:
+		return t.createNamespace(operation)
 	case KindFreezeKeys:
 		return t.forEachKey(operation.keyIDs, t.freezeKey)
 	case KindUnfreezeKeys:
@@ -47,25 +51,36 @@ func (t *transaction) applyOperation(operation *Operation) error {
 }
 
 func (t *transaction) createKeys(keyIDs []string) error {
-	if len(t.keys)+len(keyIDs) > maxLoggedKeys {
+	if t.countIndependentKeys()+len(keyIDs) > maxLoggedKeys {
 		return fmt.Errorf("cluster would have more than %d keys", maxLoggedKeys)
 	}
 	for _, keyID := range keyIDs {
+		if parent := t.findParent(keyID); parent != nil {
+			return fmt.Errorf("key %q lies in the namespace %s, whose submitters create its keys", keyID, parent.GetName())
+		}
 		if _, exists := t.keyOrdinals[keyID]; exists {
 			return fmt.Errorf("key %q already exists", keyID)
 		}
-		t.keyOrdinals[keyID] = len(t.keys)
-		t.keyIDs = append(t.keyIDs, keyID)
-		t.keys = append(t.keys, keyStatus{})
+		t.addOrdinal(keyID)
 	}
 	return nil
 }
 
-func (t *transaction) forEachKey(keyIDs []string, apply func(ordinal int) error) error {
-	for _, keyID := range keyIDs {
-		ordinal, exists := t.keyOrdinals[keyID]
+func (t *transaction) addOrdinal(name string) (ordinal int) {
+	t.keyOrdinals[name] = len(t.keys)
+	t.keyIDs = append(t.keyIDs, name)
+	t.keys = append(t.keys, keyStatus{})
+	return len(t.keys) - 1
+}
+
+// forEachKey calls apply for each named key or namespace.
+func (t *transaction) forEachKey(names []string, apply func(ordinal int) error) (err error) {
+	for _, name := range names {
+		ordinal, exists := t.keyOrdinals[name]
 		if !exists {
-			return fmt.Errorf("key %q does not exist", keyID)
+			if ordinal, err = t.addException(name); err != nil {
+				return err
+			}
 		}
 		if err := apply(ordinal); err != nil {
 			return err
@@ -138,14 +153,6 @@ func (t *transaction) changeSubmitter(operation *Operation) error {
 	default:
 		return t.changeLimits("submitter "+operation.SubmitterID, &submitter.limits, &submitter.limitsRevision, original.limits, operation)
 	}
-}
-
-func (t *transaction) setGrants(submitter *Submitter, keyIDs []string, bit uint) error {
-	submitter.grants = new(big.Int).Set(submitter.grants)
-	return t.forEachKey(keyIDs, func(ordinal int) error {
-		submitter.grants.SetBit(submitter.grants, ordinal, bit)
-		return nil
-	})
 }
 
 // registerPublicKey accepts each key once, so that a replaced or revoked key
