@@ -173,7 +173,7 @@ func ParseRecord(record []byte) (payout Payout, err error) {
 // HasInstruction reports whether message is a version 4 record in any JSON encoding. The parties
 // refuse such a message, and none may see it.
 func HasInstruction(message []byte) bool {
-	if !bytes.Contains(message, []byte(`"debtor_account"`)) || !bytes.Contains(message, []byte(`/v4"`)) {
+	if !bytes.Contains(message, []byte(`/v4"`)) || !bytes.Contains(message, []byte(`"debtor_account"`)) {
 		return false
 	}
 	_, err := ParsePayout(message)

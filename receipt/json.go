@@ -40,16 +40,24 @@ func (r *Receipt) AppendJSON(dst []byte) []byte {
 // MarshalJSON implements json.Marshaler.
 func (r Receipt) MarshalJSON() ([]byte, error) { return r.AppendJSON(nil), nil }
 
+// These have the lowest and the highest bit of each byte of a word.
+const lowBits, highBits = 0x0101010101010101, 0x8080808080808080
+
+// markEscapedBytes returns 0 unless word has a control character, a quote or a backslash. The
+// lowest set bit is then the high bit of the first such byte.
+func markEscapedBytes(word uint64) uint64 {
+	// A subtraction sets the high bit of an ASCII byte only if that or a lower byte is below its operand.
+	return ((word - lowBits*' ') | ((word ^ (lowBits * '"')) - lowBits) | ((word ^ (lowBits * '\\')) - lowBits)) &^ word & highBits
+}
+
 // skipPlainWords advances offset over the 8-byte words of text that have no control
 // character, quote or backslash. Most of a receipt is base64, which has none.
 func skipPlainWords[Text string | []byte](text Text, offset int) int {
-	const ones, highBits = 0x0101010101010101, 0x8080808080808080
 	for ; offset+8 <= len(text); offset += 8 {
 		next := text[offset : offset+8]
 		word := uint64(next[0]) | uint64(next[1])<<8 | uint64(next[2])<<16 | uint64(next[3])<<24 |
 			uint64(next[4])<<32 | uint64(next[5])<<40 | uint64(next[6])<<48 | uint64(next[7])<<56
-		// A subtraction sets the high bit of an ASCII byte only if some byte is below its operand.
-		if ((word-ones*' ')|((word^(ones*'"'))-ones)|((word^(ones*'\\'))-ones))&^word&highBits != 0 {
+		if markEscapedBytes(word) != 0 {
 			break
 		}
 	}

@@ -54,6 +54,8 @@ func (p *Payout) listFields() [memberCount]*string {
 
 type layoutMember struct {
 	name string
+	// prefix is the text before the value: the quoted name, a colon and a quote.
+	prefix string
 	// index is that in memberNames.
 	index      int
 	isOptional bool
@@ -82,7 +84,7 @@ var (
 func newLayout(subject, requiredNames, optionalNames string) memberLayout {
 	layout, required := memberLayout{subject: subject}, strings.Fields(requiredNames)
 	for _, name := range slices.Compact(slices.Sorted(strings.FieldsSeq(requiredNames + " " + optionalNames))) {
-		layout.members = append(layout.members, layoutMember{name, slices.Index(memberNames[:], name), !slices.Contains(required, name)})
+		layout.members = append(layout.members, layoutMember{name, `"` + name + `":"`, slices.Index(memberNames[:], name), !slices.Contains(required, name)})
 	}
 	return layout
 }
@@ -94,8 +96,7 @@ func (p *Payout) encodeMembers(layout *memberLayout, payoutType string) []byte {
 	object := append(make([]byte, 0, 320), '{')
 	for _, member := range layout.members {
 		if value := *fields[member.index]; value != "" || !member.isOptional {
-			object = append(append(append(object, '"'), member.name...), `":"`...)
-			object = append(appendEscaped(object, value), `",`...)
+			object = append(appendEscaped(append(object, member.prefix...), value), `",`...)
 		}
 	}
 	object[len(object)-1] = '}'
@@ -108,10 +109,10 @@ type payoutMembers [memberCount][]byte
 // cutMembers accepts only the canonical encoding of an object of layout.
 func (m *payoutMembers) cutMembers(object []byte, layout *memberLayout) error {
 	rest, delimiter := object, byte('{')
-	for _, member := range layout.members {
-		name := member.name
-		valueOffset := len(`{"`) + len(name) + len(`":"`)
-		if len(rest) < valueOffset || rest[0] != delimiter || rest[1] != '"' || string(rest[2:valueOffset-3]) != name || string(rest[valueOffset-3:valueOffset]) != `":"` {
+	for i := range layout.members {
+		member := &layout.members[i]
+		name, valueOffset := member.name, 1+len(member.prefix)
+		if len(rest) < valueOffset || rest[0] != delimiter || string(rest[1:valueOffset]) != member.prefix {
 			if member.isOptional {
 				continue
 			}

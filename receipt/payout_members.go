@@ -1,17 +1,41 @@
 package receipt
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"time"
 	"unicode/utf8"
 )
+
+var errStartsWithWhiteSpace = errors.New("starts with white space")
+
+// countPlainASCII returns the length of a prefix of input that has only printable ASCII other
+// than quotes and backslashes. That is the longest one, unless it reaches the last 7 bytes.
+func countPlainASCII(input []byte) (count int) {
+	for ; count+8 <= len(input); count += 8 {
+		word := binary.LittleEndian.Uint64(input[count:])
+		// The addition marks DEL. A carry can mark only bytes after a marked one.
+		if marks := markEscapedBytes(word) | (word|(word+lowBits))&highBits; marks != 0 {
+			return count + bits.TrailingZeros64(marks)/8
+		}
+	}
+	return count
+}
 
 // cutCanonicalText returns the escaped content of a JSON string whose opening
 // quote precedes input, and the input after its closing quote.
 func cutCanonicalText(input []byte) (text, rest []byte, err error) {
 	var character rune
-	for offset, size := 0, 0; offset < len(input); offset += size {
+	offset := countPlainASCII(input)
+	if offset > 0 {
+		if input[0] == ' ' {
+			return nil, nil, errStartsWithWhiteSpace
+		}
+		character = rune(input[offset-1])
+	}
+	for size := 0; offset < len(input); offset += size {
 		next := input[offset]
 		if next == '"' {
 			if isWhiteSpace(character) {
@@ -35,7 +59,7 @@ func cutCanonicalText(input []byte) (text, rest []byte, err error) {
 			}
 		}
 		if offset == 0 && isWhiteSpace(character) {
-			return nil, nil, errors.New("starts with white space")
+			return nil, nil, errStartsWithWhiteSpace
 		}
 	}
 	return nil, nil, errors.New("has no closing quote")

@@ -104,74 +104,85 @@ type Envelope struct {
 
 // ParseEnvelope checks the format and limits of data, which the caller must not
 // modify afterwards. It does not verify any signature.
-func ParseEnvelope(data []byte) (*Envelope, error) { return parseEnvelope(data, nil) }
-
-// ParseEnvelopeWithoutFrame is ParseEnvelope for an envelope that will be neither sent
-// nor stored. It leaves Frame nil.
-func ParseEnvelopeWithoutFrame(data []byte) (*Envelope, error) { return parseFields(data, nil) }
-
-// parseEnvelope keeps receivedFrame, which may be nil, as the Frame if it is canonical.
-func parseEnvelope(data, receivedFrame []byte) (*Envelope, error) {
-	envelope, err := parseFields(data, receivedFrame)
+func ParseEnvelope(data []byte) (*Envelope, error) {
+	envelope, err := ParseEnvelopeWithoutFrame(data)
 	if err != nil {
 		return nil, err
 	}
-	envelope.Frame = envelope.encodeFrame(receivedFrame)
+	envelope.Frame = envelope.encodeFrame()
 	return envelope, nil
 }
 
-// parseFields uses receivedFrame, which may be nil, only to allocate the requests once.
-func parseFields(data, receivedFrame []byte) (*Envelope, error) {
+// ParseEnvelopeWithoutFrame is ParseEnvelope for an envelope that will be neither sent
+// nor stored. It leaves Frame nil.
+func ParseEnvelopeWithoutFrame(data []byte) (*Envelope, error) {
+	envelope, err := parseHeader(data)
+	if err != nil {
+		return nil, err
+	}
+	switch {
+	case envelope.Kind.HasSubmitter():
+		if len(envelope.Body) <= ed25519.SignatureSize {
+			return nil, errors.New("envelope is too short for a signature")
+		}
+		if err := envelope.parseRequests(data[:len(data)-ed25519.SignatureSize]); err != nil {
+			return nil, err
+		}
+	case envelope.Kind != KindGovernance && envelope.Kind != KindCeremony:
+		return nil, fmt.Errorf("envelope has unknown kind %d", envelope.Kind)
+	}
+	envelope.computeDigests()
+	return envelope, nil
+}
+
+// parseHeader returns an envelope with the fields before Body.
+func parseHeader(data []byte) (*Envelope, error) {
 	if len(data) <= EnvelopeHeaderSize || len(data) > MaxEnvelopeSize {
 		return nil, fmt.Errorf("envelope has %d bytes, expected %d to %d", len(data), EnvelopeHeaderSize+1, MaxEnvelopeSize)
 	}
 	if data[0] != envelopeVersion && (!hasSeed(data[0]) || EnvelopeKind(data[1]) != KindRequests) {
 		return nil, fmt.Errorf("envelope has version %d, expected %d, or up to %d for requests", data[0], envelopeVersion, privateEnvelopeVersion)
 	}
-	envelope := &Envelope{
-		Bytes:      data,
-		Kind:       EnvelopeKind(data[1]),
-		NotAfterMS: binary.BigEndian.Uint64(data[2:]),
-		Body:       data[EnvelopeHeaderSize:],
+	return &Envelope{Bytes: data, Kind: EnvelopeKind(data[1]), NotAfterMS: binary.BigEndian.Uint64(data[2:]), Body: data[EnvelopeHeaderSize:]}, nil
+}
+
+func (e *Envelope) getMaxRequests() int { return e.Kind.getMaxRequests() }
+
+func (e *Envelope) computeDigests() {
+	content := e.Bytes
+	if e.Kind.HasSubmitter() {
+		content, e.signature = content[:len(content)-ed25519.SignatureSize], content[len(content)-ed25519.SignatureSize:]
 	}
-	content := data
-	switch envelope.Kind {
-	case KindRequests, KindCancellations, KindLookups, KindAllowances, KindKeys:
-		if len(envelope.Body) <= ed25519.SignatureSize {
-			return nil, errors.New("envelope is too short for a signature")
-		}
-		content, envelope.signature = data[:len(data)-ed25519.SignatureSize], data[len(data)-ed25519.SignatureSize:]
-		if IsPackedFrame(receivedFrame) {
-			envelope.Requests = make([]Request, 0, getRequestCount(receivedFrame))
-		}
-		if err := envelope.parseRequests(content); err != nil {
-			return nil, err
-		}
-	case KindGovernance, KindCeremony:
-	default:
-		return nil, fmt.Errorf("envelope has unknown kind %d", envelope.Kind)
+	e.contentHash = sha256.Sum256(content)
+	e.Digest = sha256.Sum256(append(e.contentHash[:], e.signature...))
+}
+
+var errNoRequest = errors.New("envelope has no request")
+
+// parseSubmitter reads the fields of content between the header and the first request. seed
+// is nil in a version without one.
+func (e *Envelope) parseSubmitter(content []byte) (seed []byte, rest cryptobyte.String, err error) {
+	rest = content[EnvelopeHeaderSize:]
+	var submitterID cryptobyte.String
+	if !rest.ReadUint8LengthPrefixed(&submitterID) ||
+		(e.Kind != KindRequests && !rest.Skip(envelopeNonceSize)) ||
+		(hasSeed(content[0]) && !rest.ReadBytes(&seed, saltSeedSize)) {
+		return nil, nil, errNoRequest
 	}
-	envelope.contentHash = sha256.Sum256(content)
-	envelope.Digest = sha256.Sum256(append(envelope.contentHash[:], envelope.signature...))
-	return envelope, nil
+	e.SubmitterID = string(submitterID)
+	return seed, rest, ValidateName("submitter_id", e.SubmitterID)
 }
 
 func (e *Envelope) parseRequests(content []byte) error {
-	input := cryptobyte.String(content[EnvelopeHeaderSize:])
-	var submitterID cryptobyte.String
-	var seed []byte
-	if !input.ReadUint8LengthPrefixed(&submitterID) ||
-		(e.Kind != KindRequests && !input.Skip(envelopeNonceSize)) ||
-		(hasSeed(content[0]) && !input.ReadBytes(&seed, saltSeedSize)) ||
-		input.Empty() {
-		return errors.New("envelope has no request")
+	seed, input, err := e.parseSubmitter(content)
+	if input.Empty() {
+		return errNoRequest
 	}
-	e.SubmitterID = string(submitterID)
-	if err := ValidateName("submitter_id", e.SubmitterID); err != nil {
+	if err != nil {
 		return err
 	}
 	for !input.Empty() {
-		if len(e.Requests) == e.Kind.getMaxRequests() {
+		if len(e.Requests) == e.getMaxRequests() {
 			return fmt.Errorf("envelope has more than %d requests", len(e.Requests))
 		}
 		var id, keyID, opening cryptobyte.String

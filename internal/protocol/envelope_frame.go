@@ -42,23 +42,23 @@ func IsPackedFrame(frame []byte) bool {
 	return len(frame) > 0 && (frame[0] == packedFrameVersion || frame[0] == privateFrameVersion)
 }
 
-func getRequestCount(packedFrame []byte) int { return int(binary.BigEndian.Uint16(packedFrame[5:])) }
-
 // ParseFrame returns the envelope of a frame, which the caller must not modify
 // afterwards. An envelope has only one valid packed frame, so a sender cannot pad it.
 // ParseFrame also accepts the bytes of any envelope, and packs them.
 func ParseFrame(frame []byte) (*Envelope, error) {
-	data, err := DecodeFrame(frame)
+	if !IsPackedFrame(frame) {
+		return ParseEnvelope(frame)
+	}
+	envelope, err := unpackFrame(frame)
 	if err != nil {
 		return nil, err
 	}
-	envelope, err := parseEnvelope(data, frame)
-	if err != nil {
-		return nil, err
+	for position := range envelope.Requests {
+		if err := envelope.Requests[position].validateFields(KindRequests); err != nil {
+			return nil, fmt.Errorf("request %d: %w", position, err)
+		}
 	}
-	if IsPackedFrame(frame) && !bytes.Equal(frame, envelope.Frame) {
-		return nil, errors.New("envelope frame is not canonical")
-	}
+	envelope.computeDigests()
 	return envelope, nil
 }
 
@@ -82,81 +82,108 @@ func GetDecodedSize(frame []byte) (int, error) {
 // DecodeFrame returns the bytes of the envelope in frame, and does not check them.
 // It is for frames that ParseFrame has accepted before.
 func DecodeFrame(frame []byte) ([]byte, error) {
-	size, err := GetDecodedSize(frame)
-	if err != nil || !IsPackedFrame(frame) {
+	if !IsPackedFrame(frame) {
+		_, err := GetDecodedSize(frame)
 		return frame, err
 	}
-	requestCount := getRequestCount(frame)
+	envelope, err := unpackFrame(frame)
+	if err != nil {
+		return nil, err
+	}
+	return envelope.Bytes, nil
+}
+
+// unpackFrame accepts a packed frame only if encodeFrame returns it for the result. It
+// neither validates the fields of the requests nor computes the digests.
+func unpackFrame(frame []byte) (*Envelope, error) {
+	size, err := GetDecodedSize(frame)
+	if err != nil {
+		return nil, err
+	}
+	requestCount := int(binary.BigEndian.Uint16(frame[5:]))
 	reader := textcode.NewReader(frame[packedFrameHeaderSize:])
 	header := reader.ReadBytes(uint(frame[packedFrameHeaderSize-1]))
 	signature := reader.ReadBytes(ed25519.SignatureSize)
-	if !reader.IsValid() || len(header) < EnvelopeHeaderSize || requestCount > MaxEnvelopeRequests {
+	if !reader.IsValid() || size == len(frame) {
+		return nil, errMalformedFrame
+	}
+	data := append(make([]byte, 0, size), header...)
+	envelope, err := parseHeader(data)
+	if err != nil {
+		return nil, err
+	}
+	seed, rest, err := envelope.parseSubmitter(data)
+	if err != nil {
+		return nil, err
+	}
+	if len(rest) > 0 || envelope.Kind != KindRequests || frame[0] != getFrameVersion(header[0]) || requestCount == 0 || requestCount > envelope.getMaxRequests() {
 		return nil, errMalformedFrame
 	}
 	var salts []byte
-	if hasSeed(header[0]) {
-		if len(header) < saltSeedSize {
-			return nil, errMalformedFrame
-		}
-		salts = deriveSalts(header[len(header)-saltSeedSize:], requestCount)
+	if seed != nil {
+		salts = deriveSalts(seed, requestCount)
 	}
-	data := append(make([]byte, 0, size), header...)
-	var id, keyID []byte
-	for position := range requestCount {
-		data, id = unpackID(reader, data, id)
-		data, keyID = unpackID(reader, data, keyID)
+	envelope.Requests = make([]Request, requestCount)
+	previous := new(Request)
+	for position := range envelope.Requests {
+		request := &envelope.Requests[position]
+		data, request.ID = unpackID(reader, data, previous.ID)
+		data, request.KeyID = unpackID(reader, data, previous.KeyID)
 		data = append(data, 0, 0)
-		openingOffset := len(data)
+		request.OpeningOffset = len(data)
 		if salts != nil {
 			data = append(data, salts[position*SaltSize:][:SaltSize]...)
 		} else {
 			data = append(data, reader.ReadBytes(SaltSize)...)
 		}
 		if frame[0] == privateFrameVersion {
-			data = unpackPrivateMessage(reader, data, id, keyID)
+			data = unpackPrivateMessage(reader, data, request)
 		} else {
-			data = unpackMessage(reader, data, id, keyID)
+			data = unpackMessage(reader, data, request)
 		}
-		if !reader.IsValid() || len(data) > size {
+		// With room for the signature, data is still in its first allocation, as the requests require.
+		if !reader.IsValid() || len(data)+len(signature) > size {
 			return nil, errMalformedFrame
 		}
-		binary.BigEndian.PutUint16(data[openingOffset-2:], uint16(len(data)-openingOffset))
+		request.Opening, previous = data[request.OpeningOffset:], request
+		binary.BigEndian.PutUint16(data[request.OpeningOffset-2:], uint16(len(request.Opening)))
 	}
-	if len(data)+len(signature) != size {
+	if !reader.ReadEnd() || len(data)+len(signature) != size {
 		return nil, errMalformedFrame
 	}
-	return append(data, signature...), nil
+	envelope.Bytes, envelope.Frame = append(data, signature...), frame
+	envelope.Body = envelope.Bytes[EnvelopeHeaderSize:]
+	return envelope, nil
+}
+
+func getFrameVersion(envelopeVersion byte) byte {
+	if envelopeVersion == privateEnvelopeVersion {
+		return privateFrameVersion
+	}
+	return packedFrameVersion
 }
 
 // frameBuffers holds the scratch space of encodeFrame.
 var frameBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// encodeFrame returns the frame of a parsed envelope. It allocates none if that
-// equals receivedFrame.
-func (e *Envelope) encodeFrame(receivedFrame []byte) []byte {
+// encodeFrame returns the frame of a parsed envelope.
+func (e *Envelope) encodeFrame() []byte {
 	if e.Kind != KindRequests {
 		return e.Bytes
 	}
 	buffer := frameBuffers.Get().(*[]byte)
 	defer frameBuffers.Put(buffer)
 	*buffer = e.appendPackedFrame((*buffer)[:0])
-	switch {
-	case len(*buffer) >= len(e.Bytes):
+	if len(*buffer) >= len(e.Bytes) {
 		return e.Bytes
-	case bytes.Equal(*buffer, receivedFrame):
-		return receivedFrame
-	default:
-		return bytes.Clone(*buffer)
 	}
+	return bytes.Clone(*buffer)
 }
 
 func (e *Envelope) appendPackedFrame(frame []byte) []byte {
 	first := &e.Requests[0]
 	header := e.Bytes[:first.OpeningOffset-2-len(first.KeyID)-1-len(first.ID)-1]
-	version := byte(packedFrameVersion)
-	if header[0] == privateEnvelopeVersion {
-		version = privateFrameVersion
-	}
+	version := getFrameVersion(header[0])
 	frame = append(frame, version)
 	frame = binary.BigEndian.AppendUint32(frame, uint32(len(e.Bytes)))
 	frame = binary.BigEndian.AppendUint16(frame, uint16(len(e.Requests)))
@@ -181,14 +208,22 @@ func (e *Envelope) appendPackedFrame(frame []byte) []byte {
 	return writer.Flush()
 }
 
-// packID writes the length of the prefix that id shares with previous, and the rest
-// as text. The prefix never reaches into a final UUID, which packs better whole.
-func packID(writer *textcode.Writer, id, previous []byte) {
-	limit := min(len(textcode.TrimUUID(id)), len(previous), 1<<sharedPrefixBits-1)
-	sharedCount := 0
+// countSharedBytes returns the length of the prefix that id takes from previous. The
+// prefix never reaches into a final UUID, which packs better whole.
+func countSharedBytes(id, previous []byte) (sharedCount int) {
+	limit := min(len(id), len(previous), 1<<sharedPrefixBits-1)
 	for sharedCount < limit && id[sharedCount] == previous[sharedCount] {
 		sharedCount++
 	}
+	if sharedCount == 0 {
+		return 0
+	}
+	return min(sharedCount, len(textcode.TrimUUID(id)))
+}
+
+// packID writes the length of the prefix that id shares with previous, and the rest as text.
+func packID(writer *textcode.Writer, id, previous []byte) {
+	sharedCount := countSharedBytes(id, previous)
 	writer.WriteBits(uint64(sharedCount), sharedPrefixBits)
 	writer.WriteText(id[sharedCount:])
 }
@@ -203,7 +238,7 @@ func unpackID(reader *textcode.Reader, data, previous []byte) (extended, id []by
 	offset := len(data) + 1
 	data = append(append(data, 0), previous[:sharedCount]...)
 	data = reader.AppendText(data)
-	if len(data)-offset > MaxRequestIDSize {
+	if len(data)-offset > MaxRequestIDSize || countSharedBytes(data[offset:], previous) != sharedCount {
 		reader.Invalidate()
 		return data, nil
 	}

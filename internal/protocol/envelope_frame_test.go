@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/big"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -153,7 +154,7 @@ func requireRoundTrip(t *testing.T, envelope *protocol.Envelope) {
 	t.Helper()
 	for _, input := range [][]byte{envelope.Frame, envelope.Bytes} {
 		parsed, err := protocol.ParseFrame(input)
-		if err != nil || !bytes.Equal(parsed.Bytes, envelope.Bytes) || !bytes.Equal(parsed.Frame, envelope.Frame) || parsed.Digest != envelope.Digest {
+		if err != nil || !reflect.DeepEqual(parsed, envelope) {
 			t.Fatalf("envelope %q does not survive its frame: %v", envelope.Bytes, err)
 		}
 	}
@@ -263,9 +264,14 @@ func checkSingleFrame(t *testing.T, envelope *protocol.Envelope) {
 	for bit := range 8 * len(envelope.Frame) {
 		frame := bytes.Clone(envelope.Frame)
 		frame[bit/8] ^= 1 << (bit % 8)
-		if parsed, err := protocol.ParseFrame(frame); err == nil && parsed.Digest == envelope.Digest {
+		parsed, err := protocol.ParseFrame(frame)
+		if err != nil {
+			continue
+		}
+		if parsed.Digest == envelope.Digest {
 			t.Errorf("the envelope has a second frame, which differs in bit %d", bit)
 		}
+		requireRoundTrip(t, parsed)
 	}
 }
 

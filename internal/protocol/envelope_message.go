@@ -65,10 +65,16 @@ func getPayoutSuffix(presence uint64) string {
 	}
 }
 
+// splitPayout is splitMembers for payoutTemplate. It reports whether the message is packed as a payout.
+func splitPayout(request *Request, texts *[len(payoutTemplate)][]byte) (presence uint64, isPayout bool) {
+	presence, suffix := splitMembers(request, payoutTemplate[:], texts[:])
+	return presence, string(suffix) == getPayoutSuffix(presence)
+}
+
 func packMessage(writer *textcode.Writer, request *Request) {
 	var texts [len(payoutTemplate)][]byte
-	presence, suffix := splitMembers(request, payoutTemplate[:], texts[:])
-	if string(suffix) != getPayoutSuffix(presence) {
+	presence, isPayout := splitPayout(request, &texts)
+	if !isPayout {
 		writer.WriteBits(uint64(len(request.GetMessage()))<<1, 1+messageSizeBits)
 		writer.WriteBytes(request.GetMessage())
 		return
@@ -125,34 +131,50 @@ func findClosingQuote(text []byte) int {
 	return -1
 }
 
-func unpackMessage(reader *textcode.Reader, data, requestID, keyID []byte) []byte {
-	if reader.ReadBits(1) == 0 {
-		return append(data, reader.ReadBytes(uint(reader.ReadBits(messageSizeBits)))...)
+// unpackMessage appends the message of request, whose IDs and OpeningOffset are set.
+func unpackMessage(reader *textcode.Reader, data []byte, request *Request) []byte {
+	if reader.ReadBits(1) == 1 {
+		presence := reader.ReadBits(optionalMemberBits)
+		return append(unpackMembers(reader, payoutTemplate[:], presence, data, request), getPayoutSuffix(presence)...)
 	}
-	presence := reader.ReadBits(optionalMemberBits)
-	return append(unpackMembers(reader, payoutTemplate[:], presence, data, requestID, keyID), getPayoutSuffix(presence)...)
+	data = append(data, reader.ReadBytes(uint(reader.ReadBits(messageSizeBits)))...)
+	request.Opening = data[request.OpeningOffset:]
+	if reader.IsValid() {
+		if _, isPayout := splitPayout(request, new([len(payoutTemplate)][]byte)); isPayout {
+			reader.Invalidate()
+		}
+	}
+	return data
 }
 
-// unpackMembers appends a payout up to its type.
-func unpackMembers(reader *textcode.Reader, template []templateMember, presence uint64, data, requestID, keyID []byte) []byte {
-	start := len(data)
+// unpackMembers appends a payout up to its type. It fails unless splitMembers finds the same members in it.
+func unpackMembers(reader *textcode.Reader, template []templateMember, presence uint64, data []byte, request *Request) []byte {
+	start, escapeCount := len(data), reader.CountEscapes()
 	for i := range template {
 		member := &template[i]
 		if presence&member.presenceBit != member.presenceBit {
 			continue
 		}
 		data = append(data, member.prefix...)
+		valueOffset := len(data)
 		switch member.source {
 		case fromText:
 			data = reader.AppendText(data)
 		case fromKeyID:
-			data = append(data, keyID...)
+			data = append(data, request.KeyID...)
 		case fromRequestID:
-			data = append(data, requestID...)
+			data = append(data, request.ID...)
 		case fromBlindingID, fromHash:
 			data = appendBinaryMember(reader, data, member.source)
 		}
 		data = append(data, '"')
+		// A valid key ID has no quote or backslash, and a text has them only as escapes.
+		if member.source == fromRequestID || reader.CountEscapes() != escapeCount {
+			escapeCount = reader.CountEscapes()
+			if valueOffset+findClosingQuote(data[valueOffset:]) != len(data)-1 {
+				reader.Invalidate()
+			}
+		}
 	}
 	data[start] = '{'
 	return data

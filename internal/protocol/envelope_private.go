@@ -73,17 +73,25 @@ func (s memberSource) appendDecoded(values, text []byte) (extended []byte, isExa
 	return extended, len(value) == s.getBinarySize() && bytes.Equal(s.appendEncoded(encoded[:0], value), text)
 }
 
-func packPrivateMessage(writer *textcode.Writer, request *Request) {
-	var texts [len(privateTemplate)][]byte
-	var buffer [2 * instructionHashSize]byte
-	values := buffer[:0]
+// splitPrivatePayout is splitPayout for privateTemplate. It appends the bytes of the binary members to values.
+func splitPrivatePayout(request *Request, texts *[len(privateTemplate)][]byte, values []byte) (presence uint64, extended []byte, isPrivate bool) {
+	if !bytes.HasSuffix(request.GetMessage(), []byte(privatePayoutSuffix)) {
+		return 0, nil, false
+	}
 	presence, suffix := splitMembers(request, privateTemplate[:], texts[:])
-	isPrivate := string(suffix) == privatePayoutSuffix
+	isPrivate = string(suffix) == privatePayoutSuffix
 	for i := 0; i < len(texts) && isPrivate; i++ {
 		if source := privateTemplate[i].source; source.getBinarySize() > 0 {
 			values, isPrivate = source.appendDecoded(values, texts[i])
 		}
 	}
+	return presence, values, isPrivate
+}
+
+func packPrivateMessage(writer *textcode.Writer, request *Request) {
+	var texts [len(privateTemplate)][]byte
+	var buffer [2 * instructionHashSize]byte
+	presence, values, isPrivate := splitPrivatePayout(request, &texts, buffer[:0])
 	if !isPrivate {
 		writer.WriteBits(0, 1)
 		packMessage(writer, request)
@@ -112,10 +120,17 @@ func appendBinaryMember(reader *textcode.Reader, data []byte, source memberSourc
 	return source.appendEncoded(data, value)
 }
 
-func unpackPrivateMessage(reader *textcode.Reader, data, requestID, keyID []byte) []byte {
-	if reader.ReadBits(1) == 0 {
-		return unpackMessage(reader, data, requestID, keyID)
+func unpackPrivateMessage(reader *textcode.Reader, data []byte, request *Request) []byte {
+	if reader.ReadBits(1) == 1 {
+		data = unpackMembers(reader, privateTemplate[:], reader.ReadBits(privateMemberBits), data, request)
+		return append(data, privatePayoutSuffix...)
 	}
-	data = unpackMembers(reader, privateTemplate[:], reader.ReadBits(privateMemberBits), data, requestID, keyID)
-	return append(data, privatePayoutSuffix...)
+	data = unpackMessage(reader, data, request)
+	request.Opening = data[request.OpeningOffset:]
+	if reader.IsValid() {
+		if _, _, isPrivate := splitPrivatePayout(request, new([len(privateTemplate)][]byte), nil); isPrivate {
+			reader.Invalidate()
+		}
+	}
+	return data
 }

@@ -131,7 +131,6 @@ type code struct {
 type decoding struct {
 	symbol, length uint8
 	next           context
-	isLiteral      bool
 }
 
 // The array lengths are powers of two, so that indexing needs no bounds check.
@@ -148,7 +147,7 @@ func buildTables() (codes *[8][256]code, decodings *[8][1 << maxCodeLength]decod
 				next := getNextContext(current, symbol)
 				codes[current][symbol] = code{reversed, uint8(length), next}
 				for index := int(reversed); index < 1<<maxCodeLength; index += 1 << length {
-					decodings[current][index] = decoding{symbol, uint8(length), next, symbol >= ' '}
+					decodings[current][index] = decoding{symbol, uint8(length), next}
 				}
 				nextCode++
 			}
@@ -156,6 +155,53 @@ func buildTables() (codes *[8][256]code, decodings *[8][1 << maxCodeLength]decod
 		}
 	}
 	return codes, decodings
+}
+
+// plainCodes is codes without the bytes that may start a run or a pattern: a digit,
+// and a hexadecimal letter that follows no letter.
+var plainCodes = func() *[8][256]code {
+	plain := *codes
+	for current := range contextCount {
+		clear(plain[current][:' '])
+		for _, digit := range []byte(hexDigits) {
+			if isDigit(digit) || current == afterBoundary || current == afterDigit {
+				plain[current][digit] = code{}
+			}
+		}
+	}
+	return &plain
+}()
+
+// A plainPair describes the first one or two characters in maxCodeLength bits, if they are
+// in plainCodes. From the lowest bit, it has the length of their codes (8), the next
+// context (4), their number (4) and the characters (16).
+type plainPair uint32
+
+func (p plainPair) getLength() uint         { return uint(p & 63) }
+func (p plainPair) getNextContext() context { return context(p >> 8 & 7) }
+func (p plainPair) getCount() int           { return int(p >> 12 & 3) }
+func (p plainPair) getCharacters() uint16   { return uint16(p >> 16) }
+
+var plainPairs = func() *[8][1 << maxCodeLength]plainPair {
+	pairs := new([8][1 << maxCodeLength]plainPair)
+	for first := range contextCount {
+		for index := range pairs[first] {
+			current, length, characters := first, uint8(0), plainPair(0)
+			for count := range plainPair(2) {
+				found := decodings[current][index>>length]
+				if length+found.length > maxCodeLength || plainCodes[current][found.symbol].length == 0 {
+					break
+				}
+				current, length, characters = found.next, length+found.length, characters|plainPair(found.symbol)<<(8*count)
+				pairs[first][index] = plainPair(length) | plainPair(current)<<8 | (count+1)<<12 | characters<<16
+			}
+		}
+	}
+	return pairs
+}()
+
+func needsEscape(current context, character byte) bool {
+	return character < ' ' || codes[current&7][character].length == 0
 }
 
 func getNextContext(current context, symbol byte) context {

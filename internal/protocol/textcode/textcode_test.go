@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 )
 
@@ -49,4 +50,62 @@ func FuzzTextRoundTrip(f *testing.F) {
 			}
 		}
 	})
+}
+
+// isAccepted reports whether a Reader accepts input, and requires that a Writer then produces it.
+func isAccepted(t *testing.T, input []byte) bool {
+	reader := NewReader(input)
+	text := reader.AppendText(make([]byte, 0, 1000))
+	if !reader.ReadEnd() {
+		return false
+	}
+	writer := NewWriter(nil)
+	writer.WriteText(text)
+	if expected := writer.Flush(); !bytes.Equal(input, expected) {
+		t.Fatalf("%x was accepted for %q, expected only %x", input, text, expected)
+	}
+	return true
+}
+
+// The inputs are well-formed sequences of symbols, without regard to the choices of a Writer.
+func TestReaderAcceptsOnlyTheWritersChoices(t *testing.T) {
+	const symbols, inputCount = "019af- Gx" + symbolEscape + symbolDigits + symbolUUID + symbolHex + symbolDate, 30_000
+	random, acceptedCount := rand.New(rand.NewPCG(1, 2)), 0
+	for range inputCount {
+		writer, current := NewWriter(nil), afterBoundary
+		for range random.IntN(6) {
+			symbol := symbols[random.IntN(len(symbols))]
+			if codes[current][symbol].length == 0 {
+				continue
+			}
+			writer.writeSymbol(current, symbol)
+			current = getNextContext(current, symbol)
+			bitCount := uint(0)
+			switch {
+			case symbol == symbolEscape[0]:
+				bitCount = 8
+			case symbol == symbolDigits[0]:
+				digitCount := minDigitRun + random.UintN(1<<digitRunLengthBits)
+				writer.WriteBits(uint64(digitCount-minDigitRun), digitRunLengthBits)
+				bitCount = digitCount/3*digitGroupBits[3] + digitGroupBits[digitCount%3]
+			case symbol < ' ':
+				bitCount = 4 * uint(len(patternDigitOffsets[symbol]))
+			}
+			for range bitCount {
+				writer.WriteBits(random.Uint64N(3)/2, 1)
+			}
+		}
+		writer.writeSymbol(current, symbolEnd[0])
+		if isAccepted(t, writer.Flush()) {
+			acceptedCount++
+		}
+	}
+	if acceptedCount < inputCount/10 || acceptedCount > inputCount*9/10 {
+		t.Errorf("%d of %d inputs were accepted, expected many of both verdicts", acceptedCount, inputCount)
+	}
+}
+
+func FuzzTextIsCanonical(f *testing.F) {
+	f.Add([]byte{0x55, 0x01})
+	f.Fuzz(func(t *testing.T, input []byte) { isAccepted(t, input) })
 }

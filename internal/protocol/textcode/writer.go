@@ -3,7 +3,10 @@
 // reveal whether two texts have anything in common.
 package textcode
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 const (
 	minDigitRun        = 3
@@ -60,11 +63,12 @@ func (w *Writer) WriteText(text []byte) {
 			return
 		}
 		literal := codes[current&7][text[0]]
-		if literal.length == 0 || text[0] < ' ' {
+		if needsEscape(current, text[0]) {
 			w.writeSymbol(current, symbolEscape[0])
 			literal = code{uint16(text[0]), 8, afterEscape}
-		} else if length := w.writeRun(current, text); length > 0 {
-			text, current = text[length:], afterDigit
+		} else if selected := selectRun(current, text); selected.length > 0 {
+			w.writeRun(current, selected.symbol, text[:selected.length])
+			text, current = text[selected.length:], afterDigit
 			continue
 		}
 		w.WriteBits(uint64(literal.bits), uint(literal.length))
@@ -94,63 +98,25 @@ func (w *Writer) writeLiterals(text []byte, current context) (rest []byte, next 
 	return text[offset:], current
 }
 
-// plainCodes is codes without the bytes that may start a run or a pattern: a digit,
-// and a hexadecimal letter that follows no letter.
-var plainCodes = func() *[8][256]code {
-	plain := *codes
-	for current := range contextCount {
-		clear(plain[current][:' '])
-		for _, digit := range []byte(hexDigits) {
-			if isDigit(digit) || current == afterBoundary || current == afterDigit {
-				plain[current][digit] = code{}
-			}
-		}
-	}
-	return &plain
-}()
-
 func (w *Writer) writeSymbol(current context, symbol byte) {
 	found := codes[current&7][symbol]
 	w.WriteBits(uint64(found.bits), uint(found.length))
 }
 
-// writeRun writes the pattern or the run of digits that starts text, and returns its
-// length. It returns 0 if there is none for which the context has a symbol.
-func (w *Writer) writeRun(current context, text []byte) int {
-	digitCount := 0
-	for digitCount < min(len(text), maxDigitRun) && isDigit(text[digitCount]) {
-		digitCount++
+// writeRun writes text, which is a result of selectRun.
+func (w *Writer) writeRun(current context, symbol byte, text []byte) {
+	w.writeSymbol(current, symbol)
+	if symbol == symbolDigits[0] {
+		w.writeDigits(text)
+		return
 	}
-	for symbol := symbolUUID[0]; symbol <= symbolDate[0]; symbol++ {
-		pattern := patterns[symbol]
-		if digitCount < len(pattern) && codes[current&7][symbol].length > 0 && matchesPattern(text, pattern) {
-			w.writeSymbol(current, symbol)
-			w.writePattern(text, pattern)
-			return len(pattern)
+	for digitOffsets := range slices.Chunk(patternDigitOffsets[symbol], 8) {
+		value := uint64(0)
+		for i, digitOffset := range digitOffsets {
+			value |= uint64(hexValues[text[digitOffset]]) << (4 * i & 63)
 		}
+		w.WriteBits(value, 4*uint(len(digitOffsets)))
 	}
-	if digitCount < minDigitRun {
-		return 0
-	}
-	w.writeSymbol(current, symbolDigits[0])
-	w.writeDigits(text[:digitCount])
-	return digitCount
-}
-
-func (w *Writer) writePattern(text []byte, pattern string) {
-	value, bitCount := uint64(0), uint(0)
-	for i := range len(pattern) {
-		if pattern[i] != 'x' {
-			continue
-		}
-		value |= uint64(hexValues[text[i]]) << (bitCount & 63)
-		bitCount += 4
-		if bitCount == 32 {
-			w.WriteBits(value, bitCount)
-			value, bitCount = 0, 0
-		}
-	}
-	w.WriteBits(value, bitCount)
 }
 
 func (w *Writer) writeDigits(digits []byte) {
@@ -163,40 +129,4 @@ func (w *Writer) writeDigits(digits []byte) {
 		value = value*10 + uint64(digit-'0')
 	}
 	w.WriteBits(value, digitGroupBits[len(digits)])
-}
-
-// hexValues maps a lowercase hexadecimal digit to its value, and other bytes to 16.
-var hexValues = func() (values [256]uint8) {
-	for character := range values {
-		values[character] = 16
-	}
-	for value, digit := range hexDigits {
-		values[digit] = uint8(value)
-	}
-	return values
-}()
-
-func matchesPattern(text []byte, pattern string) bool {
-	if len(text) < len(pattern) {
-		return false
-	}
-	for i := range len(pattern) {
-		if pattern[i] == 'x' {
-			if hexValues[text[i]] == 16 {
-				return false
-			}
-		} else if pattern[i] != text[i] {
-			return false
-		}
-	}
-	return true
-}
-
-// TrimUUID returns text without the lowercase UUID that ends it, if one does.
-func TrimUUID(text []byte) []byte {
-	pattern := patterns[symbolUUID[0]]
-	if start := len(text) - len(pattern); start >= 0 && matchesPattern(text[start:], pattern) {
-		return text[:start]
-	}
-	return text
 }
