@@ -100,3 +100,31 @@ func TestPlannedWorkWaitsForRefresh(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartsDoNotWaitForJoiners(t *testing.T) {
+	var cluster Cluster
+	for i := range cluster {
+		cluster[i].Party = protocol.PartyID(i + 1)
+		cluster[i].Report = &status.Report{Ready: true, Voting: true, SignerCount: 1, Recovery: "rejoined", Complete: true, TreeSize: 900}
+	}
+	requireLines := func(expected ...string) {
+		t.Helper()
+		for _, line := range expected {
+			if text := cluster.FormatText(time.Now()); !regexp.MustCompile(`(?m)^ *` + line).MatchString(text) {
+				t.Fatalf("the output lacks %q:\n%s", line, text)
+			}
+		}
+	}
+	for _, party := range cluster[:2] {
+		party.Report.Complete, party.Report.Storage = false, status.Storage{IsJoiner: true, IndexedEntryCount: 256}
+	}
+	requireLines("Planned work must wait for party-1, party-2, except for restarts and upgrades.$", "party-2: asks its peers about old request IDs; it has indexed 256 of 900 entries", "7 of 7")
+	cluster[0].Report.Recovery = "abstaining"
+	requireLines(`Planned work must wait for party-1, party-2\.$`)
+	cluster[0].Report.Recovery = "rejoined"
+	cluster[2].Report.Complete, cluster[2].Report.Storage.IsJoiner = false, true
+	for _, party := range cluster {
+		party.Report.Problems = status.Diagnosis{{Party: 3, Cause: status.CauseJoining}}
+	}
+	requireLines(`Planned work must wait for party-1, party-2, party-3\.$`, "party-3 +joining ", "party-3 lacks the index", "6 of 7")
+}

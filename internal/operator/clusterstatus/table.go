@@ -74,24 +74,36 @@ func (c *Cluster) FormatText(now time.Time) string {
 	return text.String()
 }
 
-// describePlannedWork says whether a party may be stopped, and its store deleted.
+// describePlannedWork says whether a party may be restarted, and whether its store may be deleted. A restart
+// need not wait for the parties that only lack old data, which can take days. A third joiner has a problem.
 func (c *Cluster) describePlannedWork() string {
 	var incomplete protocol.PartySet
+	allowsRestart, isRefreshing := true, false
 	for _, party := range c {
-		if party.Report == nil || !party.Report.Complete || party.Report.Problems.FindProblem(party.Party).Cause != "" {
+		report := party.Report
+		hasProblem := report == nil || report.Problems.FindProblem(party.Party).Cause != ""
+		if hasProblem || !report.Complete {
 			incomplete = incomplete.With(party.Party)
 		}
+		allowsRestart = allowsRestart && !hasProblem && (report.Complete || isOnlyFetching(report))
+		// The switch can come at any moment, and takes out the parties whose replica secrets change.
+		isRefreshing = isRefreshing || report != nil && report.PendingEpoch > 0
 	}
-	if incomplete != 0 {
+	switch {
+	case incomplete != 0 && allowsRestart && !isRefreshing:
+		return fmt.Sprintf("Planned work must wait for %s, except for restarts and upgrades.", incomplete)
+	case incomplete != 0:
 		return fmt.Sprintf("Planned work must wait for %s.", incomplete)
-	}
-	// The switch can come at any moment, and takes out the parties whose replica secrets change.
-	for _, party := range c {
-		if party.Report.PendingEpoch > 0 {
-			return "Planned work must wait for the end of the refresh."
-		}
+	case isRefreshing:
+		return "Planned work must wait for the end of the refresh."
 	}
 	return "Planned work may start."
+}
+
+// isOnlyFetching reports whether a party has rejoined, and fetches old data in the background.
+func isOnlyFetching(report *status.Report) bool {
+	isFetching := report.Storage.IsJoiner || report.Storage.MissingBlockCount > 0
+	return isFetching && report.Ready && report.Recovery == status.RecoveryRejoined && report.Storage.DamagedRangeCount == 0
 }
 
 // getHeight returns the third-highest reported height, which two Byzantine parties cannot
@@ -134,6 +146,8 @@ func describeState(report *status.Report, cause status.Cause) string {
 		return "no signer"
 	case cause == status.CauseUnreachable, cause == status.CausePartitioned:
 		return "partitioned"
+	case cause == status.CauseJoining:
+		return "joining"
 	case cause == status.CauseStalled:
 		return "stalled"
 	case cause != "":
@@ -175,6 +189,9 @@ func (c *Cluster) describeStores() (lines []string) {
 		}
 		if party.Report.Phase == status.PhaseRestoring {
 			lines = append(lines, party.Report.DescribePhase())
+		}
+		if storage := party.Report.Storage; storage.IsJoiner {
+			lines = append(lines, fmt.Sprintf("%s: asks its peers about old request IDs; it has indexed %d of %d entries", party.Party, storage.IndexedEntryCount, party.Report.TreeSize))
 		}
 		if count := party.Report.Storage.MissingBlockCount; count > 0 && party.Report.Complete {
 			lines = append(lines, fmt.Sprintf("%s: blocks that only other parties' archives hold: %d", party.Party, count))

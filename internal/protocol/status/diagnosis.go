@@ -21,6 +21,7 @@ const (
 	CauseFutureBlock Cause = "future_block"
 	CauseRecovering  Cause = "recovering"
 	CauseNoSigner    Cause = "no_signer"
+	CauseJoining     Cause = "joining"
 	CausePartitioned Cause = "partitioned"
 	CauseStalled     Cause = "stalled"
 )
@@ -56,6 +57,8 @@ func (p Problem) String() string {
 		description = "is recovering"
 	case CauseNoSigner:
 		description = "has no signer"
+	case CauseJoining:
+		description = "lacks the index of old request IDs, and too few parties have it"
 	case CausePartitioned:
 		description = "does not reach all healthy parties"
 	case CauseStalled:

@@ -55,3 +55,31 @@ func TestTwoFaultyPartiesCannotChangeMergedDiagnosis(t *testing.T) {
 		t.Error("a party is healthy without any diagnosis")
 	}
 }
+
+func TestAtMostTwoJoinersCount(t *testing.T) {
+	for _, test := range []struct {
+		joiners, unreachable, expectedJoining protocol.PartySet
+		canSign                               bool
+	}{
+		{protocol.NewPartySet(2, 4), 0, 0, true},
+		{protocol.NewPartySet(2, 4), protocol.NewPartySet(1, 7), 0, true},
+		{protocol.NewPartySet(2, 4, 6), 0, protocol.NewPartySet(6), true},
+		{protocol.NewPartySet(2, 4, 6), protocol.NewPartySet(1), protocol.NewPartySet(6), true},
+		// Three parties answer the four joiners, so five parties still sign.
+		{protocol.NewPartySet(1, 2, 4, 6), 0, protocol.NewPartySet(4, 6), true},
+		{protocol.NewPartySet(2, 4, 6), protocol.NewPartySet(1, 7), protocol.NewPartySet(2, 4, 6), false},
+	} {
+		var observations Observations
+		for _, party := range (protocol.AllParties &^ test.unreachable).ListMembers() {
+			observations[party-1] = Observation{IsReachable: true, IsReady: true, SignerCount: 1, ReachableParties: protocol.AllParties &^ test.unreachable}
+			if test.joiners.Contains(party) {
+				observations[party-1].UnindexedSize = 1000
+			}
+		}
+		diagnosis := observations.Diagnose()
+		joining := selectParties(func(party protocol.PartyID) bool { return diagnosis.FindProblem(party).Cause == CauseJoining })
+		if joining != test.expectedJoining || diagnosis.CanSign() != test.canSign {
+			t.Errorf("with the joiners %s and the unreachable %s, the diagnosis is %q", test.joiners, test.unreachable, diagnosis)
+		}
+	}
+}

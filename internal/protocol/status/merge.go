@@ -55,7 +55,7 @@ func isContributor(party protocol.PartyID, own *Assessment, diagnoses []Diagnosi
 		switch cause := diagnosis.FindProblem(party).Cause; {
 		case isInQuorum(diagnosis):
 			confirmationCount++
-		case cause != "" && cause != CauseUnreachable && cause != CausePartitioned:
+		case cause != "" && cause != CauseUnreachable && cause != CausePartitioned && cause != CauseJoining:
 			// This cause is in the party's own heartbeats, and is the same for every observer.
 			accusationCount++
 		}

@@ -92,9 +92,10 @@ func (o *Observations) Diagnose() Diagnosis {
 	var healthy protocol.PartySet
 	if contributors := o.findContributors(); contributors.Count() >= protocol.Quorum {
 		// A failed link costs redundancy, so one of its ends is reported if five others remain.
-		healthy = extendToQuorum(o.findLargestClique(contributors), contributors)
+		// So is a joiner beyond those that two faulty parties leave three answers for.
+		healthy = extendToQuorum(o.removeExcessJoiners(o.findLargestClique(contributors)), contributors)
 	} else {
-		healthy = o.findLargestClique(o.findCandidates())
+		healthy = o.findLargestClique(o.findCandidates() &^ o.findUnansweredJoiners())
 		// Without a quorum every party stalls, as an effect of the other problems.
 		if healthy.Count() >= protocol.Quorum {
 			healthy &^= selectParties(func(party protocol.PartyID) bool { return o[party-1].IsStalled })
@@ -105,6 +106,8 @@ func (o *Observations) Diagnose() Diagnosis {
 		problem, observation := o.findLocalProblem(party), o[party-1]
 		switch {
 		case problem.Cause != "":
+		case observation.UnindexedSize > 0 && !observation.IsStalled && healthy&^observation.ReachableParties == 0:
+			problem.Cause = CauseJoining
 		case observation.IsStalled && observation.ReachableParties.Count() >= protocol.Quorum && healthy&^observation.ReachableParties == 0:
 			problem.Cause = CauseStalled
 		default:
@@ -118,15 +121,33 @@ func (o *Observations) Diagnose() Diagnosis {
 // findContributors returns the parties that can add their shares to a signature. Such a
 // party makes blocks durable, and receives the cosignatures of five parties that do. It
 // need not reach the other contributors. No party's heartbeat can remove a member of five
-// working parties that reach each other.
+// working parties that reach each other, of which at most two are joiners.
 func (o *Observations) findContributors() protocol.PartySet {
 	inactive := selectParties(func(party protocol.PartyID) bool {
 		return o[party-1].IsReachable && (!o[party-1].IsReady || o[party-1].IsStalled)
 	})
 	active := protocol.AllParties &^ inactive
-	return o.findCandidates() & active & selectParties(func(party protocol.PartyID) bool {
+	return o.findCandidates() & active &^ o.findUnansweredJoiners() & selectParties(func(party protocol.PartyID) bool {
 		return (o[party-1].ReachableParties & active).Count() >= protocol.Quorum
 	})
+}
+
+func (o *Observations) findJoiners() protocol.PartySet {
+	return selectParties(func(party protocol.PartyID) bool { return o[party-1].UnindexedSize > 0 })
+}
+
+// findUnansweredJoiners returns the joiners that reach fewer than three parties with a complete index.
+func (o *Observations) findUnansweredJoiners() protocol.PartySet {
+	joiners := o.findJoiners()
+	return joiners & selectParties(func(party protocol.PartyID) bool {
+		return (o[party-1].ReachableParties &^ joiners).Count() < protocol.WeakQuorum
+	})
+}
+
+// removeExcessJoiners keeps the first protocol.MaxFaulty joiners among parties, so that all observers name the same ones.
+func (o *Observations) removeExcessJoiners(parties protocol.PartySet) protocol.PartySet {
+	joiners := (parties & o.findJoiners()).ListMembers()
+	return parties &^ protocol.NewPartySet(joiners[min(len(joiners), protocol.MaxFaulty):]...)
 }
 
 // findCandidates returns the parties without a local problem.

@@ -22,6 +22,9 @@ const (
 	PhaseRetired Phase = "retired"
 )
 
+// RecoveryRejoined is the last value of Report.Recovery.
+const RecoveryRejoined = "rejoined"
+
 // Report is one replica's unsigned description of itself and its peers. It is
 // for operators: nothing may depend on its truth.
 type Report struct {

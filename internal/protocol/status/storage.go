@@ -10,8 +10,10 @@ type Storage struct {
 	// DamagedRangeCount is the number of damaged ranges that are not repaired yet.
 	DamagedRangeCount int `json:"damaged_range_count"`
 	// IndexedEntryCount is the number of entries that the store has verified and
-	// indexed. After a snapshot it rises to the tree size, during PhaseRestoring.
+	// indexed. After a snapshot it rises to the tree size, during PhaseRestoring or while IsJoiner.
 	IndexedEntryCount uint64 `json:"indexed_entry_count"`
+	// IsJoiner is true while the party asks its peers about old request IDs.
+	IsJoiner bool `json:"joiner,omitempty"`
 	// IsComplete is true if no range is damaged, and every missing block is in the archives of
 	// other parties. It is published as part of Report.Complete.
 	IsComplete bool `json:"-"`

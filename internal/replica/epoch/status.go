@@ -20,8 +20,10 @@ func (e *Epoch) GetAppliedHeight() uint64 { return e.chain.GetLastBlock().Height
 // GetLocalState returns the health that the heartbeats announce.
 func (e *Epoch) GetLocalState() heartbeat.LocalState {
 	ordered := e.ordering.GetStatus()
+	unindexedSize, _ := e.config.Store.GetUnindexedPrefix()
 	return heartbeat.LocalState{
-		IsReady: ordered.Voting && !ordered.Stale, SignerCount: e.relay.CountSigners(),
+		UnindexedSize: unindexedSize,
+		IsReady:       ordered.Voting && !ordered.Stale, SignerCount: e.relay.CountSigners(),
 		BlockTimestampMS: int64(e.chain.GetLastBlock().TimestampMS),
 		RulesVersion:     e.config.Machine.GetRulesVersion(), PartyRulesVersion: e.relay.GetSupportedRulesVersion(),
 	}

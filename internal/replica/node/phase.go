@@ -14,7 +14,6 @@ import (
 	"github.com/purlane/custody/internal/replica/epoch"
 	"github.com/purlane/custody/internal/replica/heartbeat"
 	"github.com/purlane/custody/internal/replica/logserver"
-	"github.com/purlane/custody/internal/replica/ordering/consensus"
 	"github.com/purlane/custody/internal/replica/state"
 	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/internal/tlog/cosign"
@@ -141,7 +140,7 @@ func (p *phase) buildReport(describeStore func(*storage.Store) status.Storage) s
 	if p.epoch != nil {
 		p.epoch.AddStatus(&report)
 	}
-	report.Complete = report.Ready && report.Recovery == consensus.PhaseRejoined && report.Storage.IsComplete
+	report.Complete = report.Ready && report.Recovery == status.RecoveryRejoined && report.Storage.IsComplete
 	p.heartbeats.AddDiagnosis(&report)
 	if p.name != status.PhaseMember {
 		report.Summary = report.DescribePhase()

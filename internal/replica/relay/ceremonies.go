@@ -94,8 +94,13 @@ func (r *Relay) buildFeed(ctx context.Context, request *wire.CeremonyFeedRequest
 	if err != nil {
 		return nil, err
 	}
+	// After a snapshot sync the store may lack these entries. It fetches them together, ahead of its backfill.
+	batch, notAfter := indexes[:min(len(indexes), maxFeedEntries)], time.Now().Add(protocol.MaxEnvelopeLifetime)
+	if err := r.config.Store.HoldEntries(ctx, batch, uint64(notAfter.UnixMilli()), storage.ReachIntake); err != nil {
+		return nil, fmt.Errorf("fetch the entries from %d: %w", request.FromIndex, err)
+	}
 	var records []storage.Record
-	for byteCount := 0; len(records) < min(len(indexes), maxFeedEntries) && byteCount < maxFeedBytes; {
+	for byteCount := 0; len(records) < len(batch) && byteCount < maxFeedBytes; {
 		next, err := r.config.Store.ReadRecords(indexes[len(records):][:1])
 		if err != nil {
 			return nil, fmt.Errorf("read entry %d: %w", indexes[len(records)], err)

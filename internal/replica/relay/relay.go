@@ -29,6 +29,7 @@ type Store interface {
 	multiproof.SubtreeReader
 	ReadSaltedEntries(indexes []uint64) ([]storage.SaltedEntry, error)
 	ReadRecords(indexes []uint64) ([]storage.Record, error)
+	HoldEntries(ctx context.Context, indexes []uint64, notAfterMS uint64, reach storage.Reach) error
 }
 
 // State is the replica's finalized state.

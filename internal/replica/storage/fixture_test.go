@@ -92,6 +92,11 @@ type testChain struct {
 }
 
 func newTestChain(seed byte, blockCount int) *testChain {
+	return newTestChainWithEntries(seed, blockCount, nil)
+}
+
+// newTestChainWithEntries puts each element of fixed at its index in the log.
+func newTestChainWithEntries(seed byte, blockCount int, fixed map[int]Entry) *testChain {
 	source := rand.NewChaCha8([32]byte{seed})
 	random := rand.New(source)
 	generateBytes := func(size int) []byte {
@@ -118,6 +123,9 @@ func newTestChain(seed byte, blockCount int) *testChain {
 				}
 				if len(chain.records) == 100 { // All later requests are stored without their public key.
 					entries[i] = Entry{Data: (&receipt.ActivationEntry{KeyID: []byte("key")}).Append(nil)}
+				}
+				if entry, isFixed := fixed[len(chain.records)]; isFixed {
+					entries[i] = entry
 				}
 				record := Record{Entry: entries[i].Data}
 				if offset := random.IntN(len(envelope)); random.IntN(8) != 0 {

@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -178,11 +179,15 @@ func (x *requestIndex) readMatches(keys [][]byte, candidates []idindex.Candidate
 }
 
 // FindRequest returns the index of the entry that ProbeAllSpellings finds for id.
-// It does not wait for a repair.
+// It does not wait for a repair. A joiner returns ErrUnavailable unless it has logged id itself, in that spelling.
 func (x *requestIndex) FindRequest(id []byte) (index uint64, found bool, err error) {
+	isJoiner := x.getLiveIndex() != x.ids
 	probe := &Probe{ids: [][]byte{id}}
 	probe.setKeys(true)
 	matches, err := x.resolveProbe(probe)
+	if isJoiner && err == nil && (len(matches) == 0 || !bytes.Equal(receipt.ParseRequestID(matches[0].Entry), id)) {
+		return 0, false, fmt.Errorf("%w: the request ID index does not cover the old entries yet", ErrUnavailable)
+	}
 	if len(matches) == 0 {
 		return 0, false, err
 	}

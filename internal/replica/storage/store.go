@@ -143,7 +143,7 @@ func (s *Store) GetCounters() status.Storage {
 	begin, end := s.getMissingBlocks()
 	return status.Storage{
 		MissingBlockCount: end - begin, ArchivedHeight: s.getArchivedHeight(), DamagedRangeCount: s.repairer.damage.countRanges(),
-		IndexedEntryCount: s.ids.GetEnd(),
-		FreeBytes:         fileSystem.Bavail * uint64(fileSystem.Bsize), CapacityBytes: fileSystem.Blocks * uint64(fileSystem.Bsize),
+		IndexedEntryCount: s.ids.GetEnd(), IsJoiner: s.getLiveIndex() != s.ids,
+		FreeBytes: fileSystem.Bavail * uint64(fileSystem.Bsize), CapacityBytes: fileSystem.Blocks * uint64(fileSystem.Bsize),
 	}
 }

@@ -18,6 +18,8 @@ import (
 const (
 	// A snapshot that is fewer entries ahead than this saves less time than its restart takes.
 	minSnapshotEntryDistance = 1 << 20
+	// maxReplayEntryDistance bounds a replay to about 330 MB. The entries below a snapshot are fetched in the background.
+	maxReplayEntryDistance = 1 << 22
 	// maxReplayBytes is the size of a request in its envelope's frame up to which replaying
 	// blocks is as fast. A snapshot needs the entries, which take about half of that.
 	maxReplayBytes    = 160
@@ -77,7 +79,7 @@ func (t *offerTally) recordOffers(party protocol.PartyID, received []*wire.Snaps
 // up to it, or whether the peers may have archived those.
 func (s *Service) isFarAhead(height, treeSize uint64, store *storage.Store) bool {
 	ownHeight := store.GetHeight()
-	if height >= ownHeight+storage.RetainedBlockCount {
+	if height >= ownHeight+storage.RetainedBlockCount || height > ownHeight && treeSize >= store.GetSize()+maxReplayEntryDistance {
 		return true
 	}
 	s.mutex.Lock()

@@ -152,6 +152,9 @@ func (l *Log) ReadRecords(indexes []uint64) ([]storage.Record, error) {
 	return records, nil
 }
 
+// HoldEntries implements relay.Store. Every entry is in memory.
+func (*Log) HoldEntries(context.Context, []uint64, uint64, storage.Reach) error { return nil }
+
 // ReadSaltedEntries implements relay.Store.
 func (l *Log) ReadSaltedEntries(indexes []uint64) ([]storage.SaltedEntry, error) {
 	records, err := l.ReadRecords(indexes)
