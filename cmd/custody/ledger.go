@@ -35,6 +35,30 @@ func fetchPublicLedger(ctx context.Context, policyPath string) (*publicLedger, e
 	return &publicLedger{ledger, log, checkpoint}, nil
 }
 
+// checkDerivedKey returns an error unless a party proves that the key exists.
+func (l *publicLedger) checkDerivedKey(ctx context.Context, keyID string) error {
+	_, err := l.log.FetchKeyProof(ctx, keyID)
+	if errors.Is(err, logclient.ErrNotFound) {
+		return errors.New("no party has a proof that it exists")
+	}
+	return err
+}
+
+// maxCheckedDerivedKeys bounds the lookups for one proposal.
+const maxCheckedDerivedKeys = 256
+
+// checkDerivedKeys looks up the derived keys that proposal names, and returns the number that it omits.
+func (l *publicLedger) checkDerivedKeys(ctx context.Context, proposal *governance.Proposal) (omittedCount int, err error) {
+	keyIDs := l.ListDerivedKeyIDs(proposal)
+	checkedCount := min(len(keyIDs), maxCheckedDerivedKeys)
+	for _, keyID := range keyIDs[:checkedCount] {
+		if err := l.checkDerivedKey(ctx, keyID); err != nil {
+			return 0, fmt.Errorf("key %q: %w", keyID, err)
+		}
+	}
+	return len(keyIDs) - checkedCount, nil
+}
+
 func fetchPayoutCheck(ctx context.Context, policyPath, submitterID string) (governance.PayoutCheck, error) {
 	ledger, err := fetchPublicLedger(ctx, policyPath)
 	if err != nil {
@@ -49,7 +73,7 @@ func fetchPayoutCheck(ctx context.Context, policyPath, submitterID string) (gove
 			return nil, err
 		}
 	}
-	return ledger.NewPayoutCheck(submitterID)
+	return ledger.NewPayoutCheck(submitterID, func(keyID string) error { return ledger.checkDerivedKey(ctx, keyID) })
 }
 
 type listGovernanceCommand struct {
@@ -103,12 +127,19 @@ func previewProposal(ctx context.Context, ledger *publicLedger, proposal *govern
 		return "Not checked against the cluster, where one unknown name rejects the whole proposal. Pass --policy to check.", nil
 	}
 	quorum, err := ledger.PreviewProposal(uint64(time.Now().UnixMilli()), proposal)
+	omittedCount := 0
+	if err == nil {
+		omittedCount, err = ledger.checkDerivedKeys(ctx, proposal)
+	}
 	if err == nil && membership != nil {
 		queryCtx, cancel := context.WithTimeout(ctx, decisionQueryTimeout)
 		defer cancel()
 		err = submit.CheckUndecided(queryCtx, membership, proposal)
 	}
 	prefix := fmt.Sprintf("Checked against the log at %d entries", ledger.checkpoint.Size)
+	if omittedCount > 0 {
+		prefix += fmt.Sprintf(", except whether %d of its derived keys exist", omittedCount)
+	}
 	switch {
 	case ctx.Err() != nil:
 		return "", context.Cause(ctx)

@@ -29,13 +29,13 @@ type GrantedSubmitter struct {
 
 // DescribeKeyAccess returns the KeyAccess of an active key.
 func (l *Ledger) DescribeKeyAccess(number keytable.Number) KeyAccess {
-	key := l.getStatus(number)
-	access := KeyAccess{Frozen: key.isFrozen, Limits: key.limits.listBounds(), Submitters: []GrantedSubmitter{}}
+	isFrozen, limits := l.mergeStatuses(l.locateKey(number))
+	access := KeyAccess{Frozen: isFrozen, Limits: limits.listBounds(), Submitters: []GrantedSubmitter{}}
 	for id, submitter := range l.submitters {
 		if l.isGranted(submitter, number) {
 			access.Submitters = append(access.Submitters, GrantedSubmitter{
 				ID: id, Revoked: submitter.Revoked, Prefix: submitter.prefix, Limits: submitter.limits.listBounds(),
-				CanPay: !key.isFrozen && !submitter.Revoked && permitCommonPayout(key.limits, submitter.limits),
+				CanPay: !isFrozen && !submitter.Revoked && permitCommonPayout(limits, submitter.limits),
 			})
 		}
 	}

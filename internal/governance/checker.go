@@ -15,12 +15,15 @@ import (
 // It applies the same Ledger as the state machine. The zero value expects entry 0.
 //
 // It cannot check submitters' signatures, which are not public, and it skips
-// ceremony entries.
+// ceremony entries and the arithmetic of derived keys.
 type Checker struct {
 	// ReadMessage is optional, and enables the check of spending limits. It returns
 	// the private message of the entry being checked. If it fails, CheckEntry returns
 	// its error without counting the request, and the checker remains usable.
 	ReadMessage func() ([]byte, error)
+
+	// HasAllActivations enables the check that each derived key in a proposal exists.
+	HasAllActivations bool
 
 	ledger *Ledger // nil before entry 0
 	// fragments holds the proposal whose approvals entry has not come yet.
@@ -64,6 +67,8 @@ func (c *Checker) CheckEntry(entry []byte) error {
 		return c.checkCancellation(entry)
 	case receipt.TypeActivation:
 		return c.checkActivation(entry)
+	case receipt.TypeRoot:
+		return c.checkRoot(entry)
 	case receipt.TypeGenesis:
 		return c.checkGenesis(body)
 	case receipt.TypeProposal:
@@ -133,6 +138,11 @@ func (c *Checker) checkApprovals(timestampMS uint64, body cryptobyte.String) err
 		return fmt.Errorf("proposal activates block version %d, but the preceding entry starts version %d, where 0 means none", proposal.ActivatedVersion, c.unapprovedVersion)
 	}
 	c.fragments, c.unapprovedVersion = nil, 0
+	if c.HasAllActivations {
+		if err := c.ledger.CheckDerivedKeysExist(proposal.Proposal); err != nil {
+			return err
+		}
+	}
 	return c.ledger.Apply(timestampMS, proposal)
 }
 
@@ -141,8 +151,45 @@ func (c *Checker) checkActivation(entry []byte) error {
 	if err != nil {
 		return err
 	}
+	if activation.IsDerived() {
+		return c.checkCreation(&activation)
+	}
 	_, err = c.ledger.ActivateKey(string(activation.KeyID), activation.PublicKey, 0) // A checker does not track heads.
 	return err
+}
+
+func (c *Checker) checkRoot(entry []byte) error {
+	root, err := receipt.ParseRootEntry(entry)
+	if err != nil {
+		return err
+	}
+	return c.ledger.ActivateRoot(string(root.Prefix), root.PublicKey)
+}
+
+func (c *Checker) checkCreation(activation *receipt.ActivationEntry) error {
+	derivation, err := activation.ParseDerivation()
+	if err == nil {
+		err = protocol.ValidateName("key_id", activation.KeyID)
+	}
+	if err != nil {
+		return err
+	}
+	submitter := c.ledger.submitters[string(derivation.SubmitterID)]
+	if submitter == nil {
+		return fmt.Errorf("key %q names submitter %q, which no proposal added", activation.KeyID, derivation.SubmitterID)
+	}
+	if _, isActive := c.ledger.FindActiveKey(activation.KeyID); isActive {
+		return fmt.Errorf("key %q is already active", activation.KeyID)
+	}
+	namespace, err := c.ledger.AuthorizeCreation(submitter, activation.KeyID, nil)
+	if err != nil {
+		return fmt.Errorf("key %q of submitter %q: %w", activation.KeyID, derivation.SubmitterID, err)
+	}
+	if namespace.Prefix != string(derivation.Prefix) {
+		return fmt.Errorf("key %q names the prefix %q, expected %q", activation.KeyID, derivation.Prefix, namespace.Prefix)
+	}
+	c.ledger.AddDerivedKey(namespace, activation.KeyID, activation.PublicKey, 0)
+	return nil
 }
 
 func (c *Checker) checkRequest(entry []byte) error {
@@ -168,7 +215,7 @@ func (c *Checker) checkAuthorization(entryType byte, timestampMS uint64, submitt
 	}
 	number, _ := c.ledger.FindActiveKey(keyID)
 	err := c.ledger.AuthorizeEntry(entryType, submitter, number, requestID)
-	if err == nil && entryType == receipt.TypeRequest && c.ReadMessage != nil && len(submitter.limits)+len(c.ledger.getStatus(number).limits) > 0 {
+	if err == nil && entryType == receipt.TypeRequest && c.ReadMessage != nil && len(submitter.limits)+len(c.ledger.getLimits(number)) > 0 {
 		var message []byte
 		if message, err = c.ReadMessage(); err == nil {
 			amount, _, invalid := receipt.CheckMessage(message, requestID, keyID)

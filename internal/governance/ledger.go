@@ -17,7 +17,7 @@ import (
 
 // Limits of one cluster.
 const (
-	// MaxKeys is the number of shares that a signer can lock in memory under
+	// MaxKeys bounds the independent keys, whose shares a signer locks in memory under
 	// Linux's default RLIMIT_MEMLOCK. It applies from block version 2.
 	MaxKeys = 100_000
 	// maxLoggedKeys applies to every log, whatever its block versions.
@@ -45,17 +45,19 @@ type Submitter struct {
 
 	id               string
 	keySinceMS       uint64   // when PublicKey was registered
-	grants           *big.Int // a bit set of key ordinals
+	grants           *big.Int // a bit set of ordinals
 	lastWithdrawalMS uint64
 	prefix           string // of every new request ID
 	prefixSinceMS    uint64
 	limits           limitSet
 	limitsRevision   uint64 // as in keyStatus
 	void             *Void  // or nil
+	// hasAllKeys replaces grants. Only the stand-in of NewPayoutCheck has it.
+	hasAllKeys bool
 }
 
-// keyStatus is the state of one key. A key's ordinal is its position in the
-// order of creation.
+// keyStatus is what proposals have decided for one independent key, namespace or derived key.
+// Its ordinal is its position in the order of creation.
 type keyStatus struct {
 	isFrozen     bool
 	lastFreezeMS uint64
@@ -144,30 +146,18 @@ func (l *Ledger) FindActiveKey(keyID []byte) (number keytable.Number, found bool
 	return l.table.Find(keyID)
 }
 
-// getStatus returns the restrictions of an active key.
-func (l *Ledger) getStatus(number keytable.Number) *keyStatus {
-	_, ordinal := l.table.GetOrigin(number)
-	return &l.keys[ordinal]
+// HasKey reports whether a proposal created the key or namespace with name, or one in which name lies.
+func (l *Ledger) HasKey(name string) bool {
+	_, found := l.keyOrdinals[name]
+	return found || l.findParent(name) != nil
 }
 
-// isGranted reports whether submitter, revoked or not, has a grant of an active key.
-func (l *Ledger) isGranted(submitter *Submitter, number keytable.Number) bool {
-	_, ordinal := l.table.GetOrigin(number)
-	return submitter.grants.Bit(int(ordinal)) == 1
-}
-
-// HasKey reports whether a key with keyID was created.
-func (l *Ledger) HasKey(keyID string) bool {
-	_, found := l.keyOrdinals[keyID]
-	return found
-}
-
-// CountKeys returns the number of created keys, whether active or pending.
+// CountKeys returns the number of ordinals.
 func (l *Ledger) CountKeys() int { return len(l.keys) }
 
 // CheckKeyCapacity returns an error if creating createdCount keys exceeds MaxKeys.
 func (l *Ledger) CheckKeyCapacity(createdCount int) error {
-	if keyCount := len(l.keys) + createdCount; createdCount > 0 && keyCount > MaxKeys {
+	if keyCount := l.CountIndependentKeys() + createdCount; createdCount > 0 && keyCount > MaxKeys {
 		return fmt.Errorf("cluster would have %d keys, but a signer holds at most %d", keyCount, MaxKeys)
 	}
 	return nil
@@ -175,9 +165,6 @@ func (l *Ledger) CheckKeyCapacity(createdCount int) error {
 
 // GetKeyID returns the ID of the key with the given ordinal.
 func (l *Ledger) GetKeyID(ordinal int) string { return l.keyIDs[ordinal] }
-
-// IsFrozen reports whether an active key refuses new requests.
-func (l *Ledger) IsFrozen(number keytable.Number) bool { return l.getStatus(number).isFrozen }
 
 // CheckAccess returns nil if submitter may use the key, frozen or not. number may be keytable.Absent.
 func (l *Ledger) CheckAccess(submitter *Submitter, number keytable.Number) error {
@@ -211,7 +198,7 @@ func (l *Ledger) AuthorizeEntry(entryType byte, submitter *Submitter, number key
 // ActivateKey records that generation of a pending key has ended, in the entry at activationIndex.
 func (l *Ledger) ActivateKey(keyID string, publicKey [32]byte, activationIndex uint64) (keytable.Number, error) {
 	ordinal, found := l.keyOrdinals[keyID]
-	if !found {
+	if !found || l.FindNamespace([]byte(keyID)) != nil {
 		return keytable.Absent, fmt.Errorf("no proposal created key %q", keyID)
 	}
 	if _, isActive := l.table.Find([]byte(keyID)); isActive {
@@ -255,7 +242,7 @@ func (l *Ledger) PreviewProposal(timestampMS uint64, proposal *Proposal) (quorum
 	if err != nil {
 		return 0, err
 	}
-	if err := l.CheckKeyCapacity(len(draft.keys) - len(l.keys)); err != nil {
+	if err := l.CheckKeyCapacity(draft.CountIndependentKeys() - l.CountIndependentKeys()); err != nil {
 		return 0, err
 	}
 	if draft.widenedSubject != "" {

@@ -107,7 +107,7 @@ func (s limitSet) checkAmount(timestampMS uint64, owner spender, amount receipt.
 // submitter, or against neither if it returns ErrLimitExceeded. amount is zero
 // for an opaque message. The error is private to the submitter.
 func (l *Ledger) ChargeAmount(timestampMS uint64, submitter *Submitter, number keytable.Number, amount receipt.Amount) error {
-	keyLimits := l.getStatus(number).limits
+	keyLimits := l.getLimits(number)
 	if err := keyLimits.checkAmount(timestampMS, spender{l.table, number}, amount); err != nil {
 		return fmt.Errorf("%w of key %s: %w", ErrLimitExceeded, l.table.Get(number).ID, err)
 	}
@@ -132,7 +132,7 @@ func (l *Ledger) ChargeAmount(timestampMS uint64, submitter *Submitter, number k
 // ledger.
 func (l *Ledger) ListAllowances(timestampMS uint64, submitter *Submitter, number keytable.Number) protocol.Allowances {
 	return protocol.Allowances{
-		Key:       l.getStatus(number).limits.listAllowances(timestampMS, spender{l.table, number}),
+		Key:       l.getLimits(number).listAllowances(timestampMS, spender{l.table, number}),
 		Submitter: submitter.limits.listAllowances(timestampMS, findSpender(l.submitterTable, submitter.id)),
 	}
 }

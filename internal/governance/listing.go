@@ -69,18 +69,16 @@ func (l *Ledger) BuildListing() Listing {
 		listing.Namespaces = append(listing.Namespaces, listed)
 	}
 	groupIndexes := map[string]int{}
-	for ordinal, key := range l.keys {
-		limits := l.findLimits(l.keyIDs[ordinal]).listBounds()
-		if parent := l.findParent(l.keyIDs[ordinal]); parent != nil && l.keys[parent.ordinal].isFrozen {
-			key.isFrozen = true
-		}
-		description := fmt.Sprint(limits, key.isFrozen)
+	for _, name := range l.keyIDs {
+		isFrozen, activeLimits := l.findRestrictions(name)
+		limits := activeLimits.listBounds()
+		description := fmt.Sprint(limits, isFrozen)
 		if _, exists := groupIndexes[description]; !exists {
 			groupIndexes[description] = len(listing.KeyGroups)
-			listing.KeyGroups = append(listing.KeyGroups, KeyGroup{Limits: limits, Frozen: key.isFrozen})
+			listing.KeyGroups = append(listing.KeyGroups, KeyGroup{Limits: limits, Frozen: isFrozen})
 		}
 		group := &listing.KeyGroups[groupIndexes[description]]
-		group.Keys = append(group.Keys, l.keyIDs[ordinal])
+		group.Keys = append(group.Keys, name)
 	}
 	for i := range listing.KeyGroups {
 		listing.KeyGroups[i].Keys = compressKeyIDs(listing.KeyGroups[i].Keys)

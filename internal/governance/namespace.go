@@ -33,8 +33,6 @@ const (
 type Namespace struct {
 	Prefix  string
 	MaxKeys int
-	// Number counts the namespaces from 1, in the order of their creation.
-	Number uint32
 	// Root is nil until its generation has ended.
 	Root    *derive.Root
 	ordinal int
@@ -42,6 +40,9 @@ type Namespace struct {
 
 // GetName returns PREFIX*.
 func (n *Namespace) GetName() string { return n.Prefix + protocol.NamespaceSuffix }
+
+// GetNumber returns the Namespace of its keys in the key table.
+func (n *Namespace) GetNumber() uint32 { return uint32(n.ordinal) + 1 }
 
 // CreateNamespace starts the generation of a root key. A submitter that is granted
 // PREFIX* can then create keys that start with prefix, until the namespace has maxKeys.
@@ -74,6 +75,9 @@ func (p *permissions) FindNamespace(keyID []byte) *Namespace {
 	return namespace
 }
 
+// GetNamespaces returns the namespaces so far, by prefix.
+func (p *permissions) GetNamespaces() protocol.PrefixMap[*Namespace] { return p.namespaces }
+
 // ListNamespaces returns the namespaces, ordered by prefix.
 func (p *permissions) ListNamespaces() (namespaces []*Namespace) {
 	for _, namespace := range p.namespaces.IterateAll() {
@@ -90,33 +94,19 @@ func (p *permissions) findParent(name string) *Namespace {
 	return p.FindNamespace([]byte(name))
 }
 
-// ListDerivedKeyIDs returns the single keys of existing namespaces that proposal names, each once.
-// PreviewProposal does not know whether they exist.
-func (l *Ledger) ListDerivedKeyIDs(proposal *Proposal) (keyIDs []string) {
-	for i := range proposal.Operations {
-		for _, name := range proposal.Operations[i].keyIDs {
-			if l.findParent(name) != nil {
-				keyIDs = append(keyIDs, name)
-			}
-		}
-	}
-	slices.Sort(keyIDs)
-	return slices.Compact(keyIDs)
-}
-
 // ActivateRoot records that the generation of the root key of a namespace has ended.
-func (l *Ledger) ActivateRoot(prefix string, publicKey [32]byte) (*Namespace, error) {
+func (l *Ledger) ActivateRoot(prefix string, publicKey [32]byte) error {
 	pending := l.FindNamespace([]byte(prefix))
 	if pending == nil || pending.Prefix != prefix || pending.Root != nil {
-		return nil, fmt.Errorf("no proposal created the namespace with prefix %q, or it has its root key already", prefix)
+		return fmt.Errorf("no proposal created the namespace with prefix %q, or it has its root key already", prefix)
 	}
 	active := new(*pending)
 	var err error
 	if active.Root, err = derive.NewRoot(l.membership.ClusterID(), publicKey); err != nil {
-		return nil, err
+		return err
 	}
 	l.namespaces = l.namespaces.With(prefix, active)
-	return active, nil
+	return nil
 }
 
 func (t *transaction) createNamespace(operation *Operation) error {
@@ -135,19 +125,13 @@ func (t *transaction) createNamespace(operation *Operation) error {
 	if t.namespaces.Count() == MaxNamespaces || totalKeys > MaxDerivedKeys {
 		return fmt.Errorf("cluster would have more than %d namespaces, or room for more than %d derived keys", MaxNamespaces, MaxDerivedKeys)
 	}
-	t.addNamespace(&Namespace{Prefix: prefix, MaxKeys: int(operation.MaxKeys), ordinal: t.addOrdinal(name)})
+	t.namespaces = t.namespaces.With(prefix, &Namespace{Prefix: prefix, MaxKeys: int(operation.MaxKeys), ordinal: t.addOrdinal(name)})
 	return nil
 }
 
-func (p *permissions) addNamespace(namespace *Namespace) {
-	namespace.Number = uint32(p.namespaces.Count()) + 1
-	p.namespaces = p.namespaces.With(namespace.Prefix, namespace)
-}
-
-// addException gives a derived key its ordinal. Only a ledger with all activations refuses a mistyped
-// ID. A reader without them is not misled, because a rejected proposal is not logged.
+// addException gives a derived key its ordinal, whether or not that key exists.
 func (t *transaction) addException(keyID string) (ordinal int, err error) {
-	if t.findParent(keyID) == nil || t.hasDerivedKey != nil && !t.hasDerivedKey(keyID) {
+	if t.findParent(keyID) == nil {
 		return 0, fmt.Errorf("key %q does not exist", keyID)
 	}
 	if t.exceptionCount == MaxExceptions {
@@ -157,8 +141,8 @@ func (t *transaction) addException(keyID string) (ordinal int, err error) {
 	return t.addOrdinal(keyID), nil
 }
 
-// countIndependentKeys counts the pending ones too.
-func (p *permissions) countIndependentKeys() int {
+// CountIndependentKeys returns the number of keys that proposals have created, whether active or pending.
+func (p *permissions) CountIndependentKeys() int {
 	return len(p.keys) - p.namespaces.Count() - p.exceptionCount
 }
 
@@ -202,20 +186,10 @@ func (l *Ledger) listGrants(submitter *Submitter) (granted, withdrawn []string) 
 	return granted, withdrawn
 }
 
-// findLimits returns the limits that apply to the named key or namespace, which need not exist.
-func (p *permissions) findLimits(name string) limitSet {
-	own := p.getKeyStatus(name).limits
-	if parent := p.findParent(name); parent != nil && len(own) == 0 {
-		return p.keys[parent.ordinal].limits
-	}
-	return own
-}
-
-// MarshalNamespaces writes a count and then, in the order of creation, each namespace's
+// MarshalNamespaces writes a count and then, ordered by prefix, each namespace's
 // ordinal (4), max_keys (4) and root key (1 + n), which is empty while it is pending.
 func (l *Ledger) MarshalNamespaces(builder *cryptobyte.Builder) {
 	namespaces := l.ListNamespaces()
-	slices.SortFunc(namespaces, func(a, b *Namespace) int { return a.ordinal - b.ordinal })
 	builder.AddUint32(uint32(len(namespaces)))
 	for _, namespace := range namespaces {
 		builder.AddUint32(uint32(namespace.ordinal))
@@ -251,10 +225,6 @@ func (l *Ledger) readNamespace(input *cryptobyte.String) bool {
 	if _, overlaps := l.namespaces.FindOverlap(prefix); overlaps || !isNamespace || len(root) != 0 && len(root) != 32 {
 		return false
 	}
-	l.addNamespace(&Namespace{Prefix: prefix, MaxKeys: int(maxKeys), ordinal: int(ordinal)})
-	if len(root) == 0 {
-		return true
-	}
-	_, err := l.ActivateRoot(prefix, [32]byte(root))
-	return err == nil
+	l.namespaces = l.namespaces.With(prefix, &Namespace{Prefix: prefix, MaxKeys: int(maxKeys), ordinal: int(ordinal)})
+	return len(root) == 0 || l.ActivateRoot(prefix, [32]byte(root)) == nil
 }

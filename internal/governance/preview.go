@@ -2,7 +2,6 @@ package governance
 
 import (
 	"fmt"
-	"math/big"
 
 	"github.com/purlane/custody/receipt"
 )
@@ -12,8 +11,9 @@ type PayoutCheck func(*receipt.Payout) error
 
 // NewPayoutCheck returns a check of payouts that submitterID sends at one time. It
 // charges them to l. An empty submitterID stands for one without restrictions.
-func (l *Ledger) NewPayoutCheck(submitterID string) (PayoutCheck, error) {
-	submitter := &Submitter{grants: big.NewInt(-1)} // Every bit is set.
+// checkDerivedKey returns an error unless a key of a namespace exists, and is called once for each that does.
+func (l *Ledger) NewPayoutCheck(submitterID string, checkDerivedKey func(keyID string) error) (PayoutCheck, error) {
+	submitter := &Submitter{hasAllKeys: true}
 	if submitterID != "" {
 		submitter = l.submitters[submitterID]
 		if submitter == nil {
@@ -21,7 +21,13 @@ func (l *Ledger) NewPayoutCheck(submitterID string) (PayoutCheck, error) {
 		}
 	}
 	return func(payout *receipt.Payout) error {
-		number, _ := l.FindActiveKey([]byte(payout.KeyID))
+		number, isActive := l.FindActiveKey([]byte(payout.KeyID))
+		if namespace := l.findParent(payout.KeyID); !isActive && namespace != nil {
+			if err := checkDerivedKey(payout.KeyID); err != nil {
+				return fmt.Errorf("key %s: %w", payout.KeyID, err)
+			}
+			number = l.AddDerivedKey(namespace, []byte(payout.KeyID), [32]byte{}, 0)
+		}
 		if err := l.AuthorizeEntry(receipt.TypeRequest, submitter, number, []byte(payout.RequestID)); err != nil {
 			return fmt.Errorf("key %s: %w", payout.KeyID, err)
 		}

@@ -61,7 +61,8 @@ func (t *transaction) changeKeyLimits(operation *Operation) error {
 		if len(key.limits) == 0 && operation.Kind == KindSetLimits && t.findParent(name) != nil {
 			key.limitsRevision = t.getNextRevision(key.limitsRevision)
 		}
-		return t.changeLimits("key "+name, &key.limits, &key.limitsRevision, t.original.findLimits(name), operation)
+		_, original := t.original.findRestrictions(name)
+		return t.changeLimits("key "+name, &key.limits, &key.limitsRevision, original, operation)
 	})
 }
 

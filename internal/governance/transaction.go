@@ -20,8 +20,6 @@ type transaction struct {
 	timestampMS  uint64 // of the block
 	// widenedSubject names a limit or prefix that the proposal widens, if there is one.
 	widenedSubject string
-	// hasDerivedKey is nil in a ledger that lacks activations.
-	hasDerivedKey func(keyID string) bool
 }
 
 func (t *transaction) applyOperation(operation *Operation) error {
@@ -51,7 +49,7 @@ func (t *transaction) applyOperation(operation *Operation) error {
 }
 
 func (t *transaction) createKeys(keyIDs []string) error {
-	if t.countIndependentKeys()+len(keyIDs) > maxLoggedKeys {
+	if t.CountIndependentKeys()+len(keyIDs) > maxLoggedKeys {
 		return fmt.Errorf("cluster would have more than %d keys", maxLoggedKeys)
 	}
 	for _, keyID := range keyIDs {

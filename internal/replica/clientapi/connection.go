@@ -2,16 +2,13 @@ package clientapi
 
 import (
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/network/credit"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
-	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/relay"
 )
 
@@ -82,34 +79,5 @@ func (c *connection) handleRequest(request *wire.ClientRequest) error {
 	default:
 		return errors.New("request has no known body")
 	}
-	return nil
-}
-
-func (c *connection) sendKeys(query *wire.KeyQuery) error {
-	keyIDs := query.KeyIds
-	if len(keyIDs) > wire.MaxQueriedKeys {
-		return fmt.Errorf("query has %d key IDs, the limit is %d", len(keyIDs), wire.MaxQueriedKeys)
-	}
-	machine, list := c.server.config.Machine, new(wire.KeyList)
-	addKey := func(id string, key *frost.GroupKey, holders protocol.PartySet) {
-		list.Keys = append(list.Keys, &wire.Key{KeyId: id, PublicKey: key.PublicKey[:], Commitments: key.Commitments, Holders: uint32(holders)})
-	}
-	for _, id := range keyIDs {
-		if id == "" {
-			if logKey, found := machine.GetLogKey(); found {
-				addKey(id, logKey, protocol.AllParties)
-			}
-		} else if key, found := machine.FindGrantedKey(c.submitterID, []byte(id)); found {
-			addKey(id, key.GroupKey, key.Holders)
-		}
-	}
-	if query.ListsGrantedKeys && c.submitterID != "" && c.server.keyHints.Allow() {
-		for _, key := range machine.ListKeys(0, wire.MaxQueriedKeys) {
-			if _, isGranted := machine.FindGrantedKey(c.submitterID, []byte(key.ID)); isGranted {
-				list.GrantedKeyIds = append(list.GrantedKeyIds, key.ID)
-			}
-		}
-	}
-	c.conn.Send(&wire.ClientResponse{Body: &wire.ClientResponse_Keys{Keys: list}})
 	return nil
 }

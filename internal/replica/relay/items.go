@@ -126,9 +126,9 @@ func (j *job) getMessage(offset int) []byte {
 }
 
 // obtainMessage reads the message from the store unless the coordinator sent it. It
-// returns nil for a cancellation and for an archived message.
+// returns nil for a cancellation, for an activation and for an archived message.
 func (j *job) obtainMessage(offset int) ([]byte, error) {
-	if message := j.getMessage(offset); message != nil {
+	if message := j.getMessage(offset); message != nil || j.submission.envelope.Kind == protocol.KindKeys {
 		return message, nil
 	}
 	records, err := j.config.Store.ReadRecords(j.submission.indexes[j.request.Positions[offset]:][:1])

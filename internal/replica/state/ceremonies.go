@@ -39,8 +39,8 @@ func (m *Machine) applyCeremonyMessage(origin location, prepared *Prepared) erro
 	return m.applyEffects(origin, effects)
 }
 
-// applyEffects logs the registry's records, then one activation entry for each
-// new payout key, and only then shows the changes to other goroutines.
+// applyEffects logs the registry's records, then one entry for each
+// new payout key or root, and only then shows the changes to other goroutines.
 func (m *Machine) applyEffects(origin location, effects dkg.Effects) error {
 	firstIndex := m.log.GetSize()
 	var entries []storage.Entry
@@ -54,8 +54,7 @@ func (m *Machine) applyEffects(origin location, effects dkg.Effects) error {
 	}
 	for _, activation := range effects.Activations {
 		for i, keyID := range activation.KeyIDs { // empty for the log key
-			entry := receipt.ActivationEntry{TimestampMS: m.timestampMS, PublicKey: activation.Keys[i].PublicKey, KeyID: []byte(keyID)}
-			entries = append(entries, storage.Entry{Data: entry.Append(nil)})
+			entries = append(entries, storage.Entry{Data: m.marshalGeneratedKey(keyID, activation.Keys[i].PublicKey)})
 		}
 	}
 	if err := m.appendEntries(origin, entries); err != nil {
@@ -63,6 +62,29 @@ func (m *Machine) applyEffects(origin location, effects dkg.Effects) error {
 	}
 	m.recordEffects(firstIndex, effects)
 	return nil
+}
+
+// marshalGeneratedKey returns the root entry of a namespace, or the activation entry of an independent key.
+func (m *Machine) marshalGeneratedKey(name string, publicKey [32]byte) []byte {
+	if prefix, isRoot := protocol.CutNamespace(name); isRoot {
+		entry := receipt.RootEntry{TimestampMS: m.timestampMS, PublicKey: publicKey, Prefix: []byte(prefix)}
+		return entry.Append(nil)
+	}
+	entry := receipt.ActivationEntry{TimestampMS: m.timestampMS, PublicKey: publicKey, KeyID: []byte(name)}
+	return entry.Append(nil)
+}
+
+// recordGeneratedKey updates the state for the result of marshalGeneratedKey at index.
+func (m *Machine) recordGeneratedKey(name string, groupKey frost.GroupKey, ceremonyID, index uint64) error {
+	if prefix, isRoot := protocol.CutNamespace(name); isRoot {
+		m.roots = m.roots.With(prefix, &rootKey{groupKey, ceremonyID, index})
+		return m.ledger.ActivateRoot(prefix, groupKey.PublicKey)
+	}
+	number, err := m.ledger.ActivateKey(name, groupKey.PublicKey, index)
+	if err == nil {
+		m.addKey(number, groupKey, ceremonyID)
+	}
+	return err
 }
 
 // recordEffects updates the state for effects whose entries start at index.
@@ -80,11 +102,9 @@ func (m *Machine) recordEffects(index uint64, effects dkg.Effects) {
 			continue
 		}
 		for i, keyID := range activation.KeyIDs {
-			number, err := m.ledger.ActivateKey(keyID, activation.Keys[i].PublicKey, index)
-			if err != nil {
+			if err := m.recordGeneratedKey(keyID, activation.Keys[i], activation.CeremonyID, index); err != nil {
 				panic(fmt.Sprintf("state: ceremony %d activated a key that is not pending: %v", activation.CeremonyID, err))
 			}
-			m.addKey(number, activation.Keys[i], activation.CeremonyID)
 			index++
 		}
 	}

@@ -46,7 +46,12 @@ func (m *Machine) restartRefresh(origin location, abandoned *protocol.Membership
 			holders := m.holders[key.ceremonyID]
 			keysByHolders[holders] = append(keysByHolders[holders], key.groupKey)
 		}
-		effects = m.registry.StartRefresh(m.timestampMS, pending, *m.logKey, keysByHolders, nil)
+		rootPrefixes := make(map[[32]byte]string)
+		for prefix, root := range m.roots.IterateAll() {
+			holders := m.holders[root.ceremonyID]
+			keysByHolders[holders], rootPrefixes[root.groupKey.PublicKey] = append(keysByHolders[holders], root.groupKey), prefix
+		}
+		effects = m.registry.StartRefresh(m.timestampMS, pending, *m.logKey, keysByHolders, rootPrefixes)
 	}
 	m.mutex.Unlock()
 	return m.applyEffects(origin, effects)
@@ -85,5 +90,9 @@ func (m *Machine) replaceCommitments(keys []frost.GroupKey) {
 		key = new(*key)
 		key.groupKey = refreshed[key.groupKey.PublicKey]
 		m.activationOrder[i], m.keys[key.ordinal], m.holders[key.ceremonyID] = key, key, protocol.AllParties
+	}
+	for prefix, root := range m.roots.IterateAll() {
+		m.roots = m.roots.With(prefix, &rootKey{refreshed[root.groupKey.PublicKey], root.ceremonyID, root.index})
+		m.holders[root.ceremonyID] = protocol.AllParties
 	}
 }

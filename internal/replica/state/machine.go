@@ -69,6 +69,7 @@ type Machine struct {
 	// keys is indexed by the ledger's ordinals; a pending key is nil or absent.
 	keys            []*activeKey
 	activationOrder []*activeKey
+	roots           protocol.PrefixMap[*rootKey]
 	holders         map[uint64]protocol.PartySet // by ceremony
 	ceremonyIndexes []uint64                     // ascending
 	rulesIndexes    []uint64                     // ascending

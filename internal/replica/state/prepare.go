@@ -47,6 +47,8 @@ type requestBatch struct {
 	// keyNumbers has keytable.Absent for a key that was not active yet.
 	keyNumbers []keytable.Number
 	lookup     idLookup
+	// derivedKeys is the only field that a KindKeys envelope uses.
+	derivedKeys derivedKeys
 }
 
 // checkedMessage is the result of binding a message to its request.
@@ -113,6 +115,9 @@ func getEffectKey(proposal *governance.ApprovedProposal) string {
 
 func (m *Machine) prepareBatch(envelope *protocol.Envelope) *requestBatch {
 	requests := envelope.Requests
+	if envelope.Kind == protocol.KindKeys {
+		return &requestBatch{derivedKeys: m.deriveMissingKeys(requests, nil), lookup: m.startLookup(envelope.Kind, nil)}
+	}
 	batch := &requestBatch{
 		commitments: make([][sha256.Size]byte, len(requests)),
 		messages:    make([]checkedMessage, len(requests)),

@@ -110,7 +110,7 @@ func (m *Machine) findDecisionLocked(proposal *governance.ApprovedProposal) *Out
 	return nil
 }
 
-// ListProposalIndexes returns the ascending indexes below size of approvals, epoch and rules entries.
+// ListProposalIndexes returns the ascending indexes below size of approvals, epoch, rules and root entries.
 func (m *Machine) ListProposalIndexes(size uint64) (indexes []uint64) {
 	m.mutex.RLock()
 	for _, decision := range m.decisions {
@@ -124,6 +124,11 @@ func (m *Machine) ListProposalIndexes(size uint64) (indexes []uint64) {
 	for _, index := range m.rulesIndexes {
 		if index < size {
 			indexes = append(indexes, index)
+		}
+	}
+	for _, root := range m.roots.IterateAll() {
+		if root.index < size {
+			indexes = append(indexes, root.index)
 		}
 	}
 	m.mutex.RUnlock()
@@ -159,6 +164,9 @@ func (m *Machine) decideProposal(origin location, proposal *governance.ApprovedP
 	if rejection := m.ledger.CheckKeyCapacity(len(createdKeys)); rejection != nil && m.blockVersion >= protocol.BlockVersion2 {
 		return newRejection(rejection), nil //nolint:nilerr // A rejection is a result, not a storage failure.
 	}
+	if rejection := m.ledger.CheckDerivedKeysExist(proposal.Proposal); rejection != nil {
+		return newRejection(rejection), nil //nolint:nilerr // A rejection is a result, not a storage failure.
+	}
 	if proposal.ChangesMembers() && m.logKey == nil {
 		return newRejection(errors.New("the membership cannot change before the log key exists")), nil
 	}
@@ -178,7 +186,7 @@ func (m *Machine) decideProposal(origin location, proposal *governance.ApprovedP
 			return decision{}, err
 		}
 	}
-	return decision{index: approvalsIndex}, m.startKeyGeneration(origin, createdKeys)
+	return decision{index: approvalsIndex}, m.startKeyGeneration(origin, append(proposal.ListCreatedNamespaces(), createdKeys...))
 }
 
 func buildProposalEntries(timestampMS uint64, proposal *governance.ApprovedProposal) (entries []storage.Entry) {

@@ -13,7 +13,8 @@ import (
 
 // Key describes an active payout key.
 type Key struct {
-	ID       string
+	ID string
+	// A derived key has neither commitments nor holders; see FindRoot.
 	GroupKey *frost.GroupKey
 	// Holders are the parties that acknowledged a valid share.
 	Holders protocol.PartySet
@@ -24,15 +25,23 @@ type Key struct {
 
 func (m *Machine) describeKey(number keytable.Number) Key {
 	stored := m.table.Get(number)
-	key := m.keys[stored.Ordinal]
-	return Key{
-		ID:              string(stored.ID),
-		GroupKey:        &key.groupKey,
-		Holders:         m.holders[key.ceremonyID],
-		ActivationIndex: stored.ActivationIndex,
-		HeadIndex:       m.table.GetHead(number),
-		Frozen:          m.ledger.IsFrozen(number),
+	described := Key{ID: string(stored.ID), ActivationIndex: stored.ActivationIndex, HeadIndex: m.table.GetHead(number), Frozen: m.ledger.IsFrozen(number)}
+	if stored.Namespace != 0 {
+		described.GroupKey = &frost.GroupKey{PublicKey: stored.PublicKey}
+	} else {
+		key := m.keys[stored.Ordinal]
+		described.GroupKey, described.Holders = &key.groupKey, m.holders[key.ceremonyID]
 	}
+	return described
+}
+
+func (m *Machine) describeKeys(namespaceNumber uint32, offset, limit int) []Key {
+	numbers := m.table.ListInNamespace(namespaceNumber, offset, limit)
+	keys := make([]Key, len(numbers))
+	for i, number := range numbers {
+		keys[i] = m.describeKey(number)
+	}
+	return keys
 }
 
 // FindKey returns the active key with the given ID.
@@ -64,16 +73,11 @@ func (m *Machine) ListVoids() governance.Voids {
 	return m.ledger.ListVoids()
 }
 
-// ListKeys returns at most limit active keys from offset, in activation order.
+// ListKeys returns at most limit active independent keys from offset, in activation order.
 func (m *Machine) ListKeys(offset, limit int) []Key {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	first := min(max(offset, 0), m.table.Count())
-	keys := make([]Key, min(max(limit, 0), m.table.Count()-first))
-	for i := range keys {
-		keys[i] = m.describeKey(keytable.Number(first + i))
-	}
-	return keys
+	return m.describeKeys(0, offset, limit)
 }
 
 // CountKeys returns the number of active payout keys.

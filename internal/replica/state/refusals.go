@@ -86,9 +86,11 @@ func classifyRefusal(target *wire.Refusal, refusal error) {
 		target.Code = wire.Refusal_CODE_INVALID_REQUEST
 	case errors.Is(refusal, governance.ErrUnknownKey):
 		target.Code = wire.Refusal_CODE_UNKNOWN_KEY
+	case errors.Is(refusal, governance.ErrRootPending):
+		target.Code, target.Cause = wire.Refusal_CODE_UNKNOWN_KEY, wire.Refusal_CAUSE_ROOT_PENDING
 	case errors.Is(refusal, errRequestIDConflict):
 		target.Code = wire.Refusal_CODE_REQUEST_ID_CONFLICT
-	case errors.Is(refusal, governance.ErrLimitExceeded):
+	case errors.Is(refusal, governance.ErrLimitExceeded), errors.Is(refusal, governance.ErrNamespaceFull):
 		target.Code = wire.Refusal_CODE_LIMIT_EXCEEDED
 	case errors.Is(refusal, errCancelled):
 		target.Code = wire.Refusal_CODE_CANCELLED

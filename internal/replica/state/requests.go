@@ -64,6 +64,9 @@ func (m *Machine) applyRequests(origin location, prepared *Prepared) (*Outcome, 
 	if batch == nil {
 		batch = m.prepareBatch(envelope)
 	}
+	if envelope.Kind == protocol.KindKeys {
+		return m.applyCreation(origin, submitter, envelope, batch.derivedKeys)
+	}
 	sequencer := m.sequencer
 	if err := sequencer.beginEnvelope(envelope.SubmitterID, submitter, batch); err != nil {
 		return nil, err

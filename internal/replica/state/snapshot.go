@@ -82,6 +82,9 @@ func (m *Machine) MarshalSnapshot() []byte {
 		addIndexes(builder, m.rulesIndexes)
 		m.ledger.MarshalRules(builder)
 	}
+	if m.ledger.GetRulesVersion() >= protocol.BlockVersion5 {
+		m.marshalRoots(builder)
+	}
 	return builder.BytesOrPanic()
 }
 
@@ -154,6 +157,9 @@ func (m *Machine) restoreSnapshot(input cryptobyte.String) (logSize uint64, err 
 		m.ledger.ReadMemberships(&input)
 	if ok && version == snapshotVersion4 {
 		ok = governance.ReadLists(&input, newIndexReader(&m.rulesIndexes)) && m.ledger.ReadRules(&input)
+	}
+	if ok && m.ledger.GetRulesVersion() >= protocol.BlockVersion5 {
+		ok = m.readRoots(&input)
 	}
 	if !ok || !input.Empty() {
 		return 0, errors.New("encoding is truncated or inconsistent")

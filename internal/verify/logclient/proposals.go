@@ -56,7 +56,7 @@ func (c *Client) VisitProposals(ctx context.Context, checkpoint receipt.Checkpoi
 	return nil
 }
 
-// fetchProposal returns nil if the entry at index is an epoch or rules entry.
+// fetchProposal returns nil if the entry at index is an epoch, rules or root entry.
 func (c *Client) fetchProposal(ctx context.Context, checkpoint receipt.Checkpoint, index uint64) (*LoggedProposal, error) {
 	entries, err := c.fetchWithFragments(ctx, checkpoint, index)
 	if err != nil {
