@@ -42,7 +42,7 @@ func TestHeldEntriesSurvivePowerLoss(t *testing.T) {
 	source := openTestStore(t, chain.buildStore(t, 90))
 	copyTestSnapshot(t, source, 90, disk.Directory)
 	store, size := openJoiner(t, disk.Directory, newGatedPeers(t, source)), source.GetSize()
-	indexes := append(listIndexes(3, size-fanOut, 97), size-1)
+	indexes := append(listIndexes(35, size-fanOut, 97), size-1)
 	if err := chain.readHeldEntries(t, store, indexes); !errors.Is(err, ErrUnavailable) {
 		t.Fatalf("reading unfetched entries returned %v, expected ErrUnavailable", err)
 	}
@@ -78,7 +78,8 @@ func TestOnlyUnpinnedChunksAreEvicted(t *testing.T) {
 	source := openTestStore(t, chain.buildStore(t, 90))
 	copyTestSnapshot(t, source, 90, directory)
 	store := openJoiner(t, directory, newGatedPeers(t, source))
-	early, pinned, later := listIndexes(0, 256, fanOut), listIndexes(256, 512, fanOut), listIndexes(512, 4096, fanOut)
+	// The backfill waits for the first chunk, and would copy it if it were held.
+	early, pinned, later := listIndexes(fanOut, 272, fanOut), listIndexes(272, 528, fanOut), listIndexes(528, 4096, fanOut)
 	assert.RequireNoError(t, store.HoldEntries(t.Context(), early, 1000, ReachHolders))
 	assert.RequireNoError(t, store.HoldEntries(t.Context(), pinned, 3000, ReachHolders))
 	assert.RequireNoError(t, store.HoldEntries(t.Context(), later, 1000, ReachHolders))

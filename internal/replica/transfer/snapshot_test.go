@@ -71,7 +71,7 @@ func TestSnapshotIsTakenOnlyIfItIsFaster(t *testing.T) {
 	}{
 		{0, 9000, 2 * minSnapshotEntryDistance, false},
 		{80, 9000, 2 * minSnapshotEntryDistance, false},
-		{80, 9000, maxReplayEntryDistance, true},
+		{80, 9000, store.GetSize() + maxReplayEntryDistance, true},
 		{300, 9000, 2 * minSnapshotEntryDistance, true},
 		{300, 9000, minSnapshotEntryDistance / 2, false},
 		{80, storage.RetainedBlockCount, 100, true},
