@@ -272,11 +272,11 @@ func (l *Ledger) readLine(ordinal int, offset int64) ([]byte, error) {
 	return bytes.TrimSpace(line), nil
 }
 
-// readRequestID returns the ID of the payout at a location of the index.
-func (l *Ledger) readRequestID(at location) (string, error) {
+// readPayout returns the payout at a location of the index.
+func (l *Ledger) readPayout(at location) (receipt.Payout, error) {
 	line, err := l.readLine(at.getBatch(), at.getOffset())
 	if err != nil {
-		return "", err
+		return receipt.Payout{}, err
 	}
 	// The ID is intact if the index has it at this location.
 	payout, _ := receipt.ParseRecord(line)
@@ -284,6 +284,11 @@ func (l *Ledger) readRequestID(at location) (string, error) {
 	if err == nil && indexed != at {
 		err = newDamagedError("%s is altered at offset %d", l.getBatchPath(at.getBatch()), at.getOffset())
 	}
+	return payout, err
+}
+
+func (l *Ledger) readRequestID(at location) (string, error) {
+	payout, err := l.readPayout(at)
 	return payout.RequestID, err
 }
 
@@ -308,7 +313,7 @@ func (l *Ledger) updateIndex() error {
 }
 
 func indexAcceptedPayout(payout *receipt.Payout, at location, addEntry func(indexEntry) error) error {
-	if err := addSpellings(addEntry, at, payout.RequestID, payout.Replaces); err != nil {
+	if err := errors.Join(addSpellings(addEntry, at, payout.RequestID, payout.Replaces), indexEndToEndID(payout, at, addEntry)); err != nil {
 		return err
 	}
 	if err := addEntry(indexEntry{computeKey(keyPayment, payout.RequestID), at}); err != nil || payout.Replaces == "" {
@@ -322,7 +327,7 @@ func (l *Ledger) indexImportedLine(line []byte, offset int64, addEntry func(inde
 	if !isMessage {
 		payout.RequestID = string(line)
 	}
-	if err := addSpellings(addEntry, location(offset), payout.RequestID); err != nil {
+	if err := errors.Join(addSpellings(addEntry, location(offset), payout.RequestID), indexEndToEndID(&payout, importedMessageLocation, addEntry)); err != nil {
 		return err
 	}
 	if isMessage || offset >= l.bareIDSize {

@@ -67,8 +67,8 @@ func (d *formatDetector) checkFile() error {
 	return nil
 }
 
-// importer writes the import: the message of each replacement, which names its family, and the
-// request ID of each other payout.
+// importer writes the import: the message of each replacement, which names its family, that of each
+// payout with its own end_to_end_id, which a return may quote, and the request ID of each other payout.
 type importer struct {
 	*batchWriter
 	// replacements is record.Replacements, and soleKeys the set of record.SoleKeys.
@@ -157,11 +157,12 @@ func (w *importer) importPayout(payout *receipt.Payout, message []byte) error {
 	if mayRelyOnSolePeriod(payout) {
 		w.soleKeys[payout.KeyID] = true
 	}
-	if payout.Replaces == "" {
-		w.hasFirstPayoutMessage = true
+	w.hasFirstPayoutMessage = w.hasFirstPayoutMessage || payout.Replaces == ""
+	if payout.Replaces != "" {
+		w.replacements[payout.Replaces] = append(w.replacements[payout.Replaces], payout.RequestID)
+	} else if !hasOwnEndToEndID(payout) {
 		return w.writeLine([]byte(payout.RequestID))
 	}
-	w.replacements[payout.Replaces] = append(w.replacements[payout.Replaces], payout.RequestID)
 	return w.writeLine(message)
 }
 

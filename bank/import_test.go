@@ -234,7 +234,7 @@ func (s *service) createSuccessor(t *testing.T, paidText string, booked ...*rece
 	b := &testBank{s, t, filepath.Join(t.TempDir(), "ledger")}
 	var bookedText string
 	for _, signed := range booked {
-		bookedText += string(signed.Message) + "\n"
+		bookedText += string(signed.BuildRecord()) + "\n"
 	}
 	assert.RequireNoError(t, b.createFromConfig(&Config{
 		Bank: ownBank, Policy: b.Policy, Keys: parseKeys(ownKeys), Paid: strings.NewReader(paidText), Booked: strings.NewReader(bookedText), LastBatch: 1,

@@ -37,6 +37,10 @@ const (
 	// keySpelling leads from the canonical form of a UUID to the latest line that has another
 	// spelling of it, as its request ID or in `replaces`. In the import its location is an offset too.
 	keySpelling
+	// keyLastEndToEndID leads from an end_to_end_id to the latest payout that has it, and keyFirstEndToEndID
+	// to the earliest. The index keeps a key's largest location, so the latter stores its complement.
+	keyLastEndToEndID
+	keyFirstEndToEndID
 )
 
 // indexKey is 128 bits of the SHA-256 of a kind and a request ID. A collision could

@@ -110,8 +110,8 @@ func (r *rules) checkExecutable(payout *receipt.Payout, record []byte) error {
 // checkInstruction binds the key to the debtor's account, which no party has seen. It checks the
 // scheme again, since the holder of a submitter key needs no gateway.
 func (r *rules) checkInstruction(payout *receipt.Payout) error {
-	if !r.keys.mayDebit(payout.KeyID, payout.DebtorAccount) {
-		return fmt.Errorf("no line of key %q in this bank's key list ends with debits %.64q", payout.KeyID, payout.DebtorAccount)
+	if debtorAccount := scheme.FormatDebtorAccount(payout); !r.keys.mayDebit(payout.KeyID, debtorAccount) {
+		return fmt.Errorf("no line of key %q in this bank's key list ends with debits %.80q", payout.KeyID, debtorAccount)
 	}
 	if err := scheme.Check(payout); err != nil {
 		return fmt.Errorf("instruction cannot be executed: %w", err)

@@ -150,6 +150,7 @@ const instructionMembers = ["account", "beneficiary", "debtor_account", "debtor_
 const addressParts = ["address_line_1", "address_line_2", "building_number", "country", "postal_code", "region", "street", "town"];
 const optionalInstructionMembers = ["bank_code", "bic", "category_purpose", "charge_bearer", "clearing_system", "creditor_reference", "creditor_reference_type",
   "end_to_end_id", "execution_date", "local_instrument", "purpose", "service_level", "beneficiary_ultimate_name", "debtor_ultimate_name",
+  "debtor_bank_code", "debtor_clearing_system",
   ...addressParts.flatMap((part) => [`beneficiary_${part}`, `debtor_${part}`])];
 
 // The table is part of the message format, and does not follow changes of ISO 4217.

@@ -47,6 +47,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [What a payout file says, but does not sign](payout-file-rules.md)
 - [Profiles, and rules instead of cases for payout files](payout-profiles.md)
 - [Payouts that the parties cannot read](private-payouts.md)
+- [ISO 20022 in and out](iso20022.md)
 - [Paying once: the bank's ledger](paying-once.md)
 - [Spellings of a UUID](uuid-spellings.md)
 - [Cancellation and ordered lookups](cancellation.md)

@@ -36,6 +36,8 @@ type Details struct {
 	// UltimateDebtor and UltimateBeneficiary name those on whose behalf the accounts are used.
 	UltimateDebtor, UltimateBeneficiary string
 	BeneficiaryAddress, DebtorAddress   Address
+	// DebtorBankCode completes a DebtorAccount that is no IBAN, as a sort code does.
+	DebtorBankCode, DebtorClearingSystem string
 }
 
 // Address is a structured postal address.

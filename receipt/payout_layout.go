@@ -26,7 +26,7 @@ const (
 	memberRequestID
 	memberType
 	firstDetailMember
-	memberCount = firstDetailMember + 33
+	memberCount = firstDetailMember + 35
 )
 
 // memberNames must all sort before type, since an object's last member tells its layout.
@@ -37,6 +37,7 @@ var memberNames = [memberCount]string{
 	"beneficiary_street", "beneficiary_building_number", "beneficiary_postal_code", "beneficiary_town",
 	"beneficiary_region", "beneficiary_country", "beneficiary_address_line_1", "beneficiary_address_line_2",
 	"debtor_street", "debtor_building_number", "debtor_postal_code", "debtor_town", "debtor_region", "debtor_country", "debtor_address_line_1", "debtor_address_line_2",
+	"debtor_bank_code", "debtor_clearing_system",
 }
 
 // listFields follows memberNames. It has nil for amount, currency and type.
@@ -49,6 +50,7 @@ func (p *Payout) listFields() [memberCount]*string {
 		&beneficiary.Street, &beneficiary.BuildingNumber, &beneficiary.PostalCode, &beneficiary.Town,
 		&beneficiary.Region, &beneficiary.Country, &beneficiary.Line1, &beneficiary.Line2,
 		&debtor.Street, &debtor.BuildingNumber, &debtor.PostalCode, &debtor.Town, &debtor.Region, &debtor.Country, &debtor.Line1, &debtor.Line2,
+		&p.DebtorBankCode, &p.DebtorClearingSystem,
 	}
 }
 

@@ -21,6 +21,7 @@ type bankCommand struct {
 	Init    bankInitCommand    `cmd:"" help:"Create a bank's ledger."`
 	SetKeys bankSetKeysCommand `cmd:"" help:"Replace the list of the keys that the bank pays for."`
 	Accept  bankAcceptCommand  `cmd:"" help:"Check receipts, and write the payouts to pay to a new batch."`
+	Export  bankExportCommand  `cmd:"" help:"Write a batch to standard output as ISO 20022 pain.001.001.09."`
 	Return  bankReturnCommand  `cmd:"" help:"Record that accepted payouts came back or were not executed."`
 	Refuse  bankRefuseCommand  `cmd:"" help:"Record that the bank never pays some unpaid payouts, or their replacements."`
 }
@@ -238,33 +239,6 @@ func (c *bankAcceptCommand) acceptReceipts(ctx context.Context, ledger *bank.Led
 		return errors.New(c.Receipts + " contains no receipt")
 	}
 	return nil
-}
-
-type bankReturnCommand struct {
-	Ledger  ledgerFlags `embed:""`
-	LogSize uint64      `placeholder:"N" help:"Only to repeat returns after a restore: the log size that this command printed for them."`
-	epochURLFlags
-	RequestIDs []string `arg:"" name:"request-id" help:"The request IDs of the payouts."`
-}
-
-func (c *bankReturnCommand) Run(ctx context.Context) error {
-	ledger, err := bank.Open(c.Ledger.State)
-	if err != nil {
-		return err
-	}
-	defer ledger.Close()
-	newCount, err := ledger.RecordReturnsWithOptions(ctx, bank.ReturnOptions{LogSize: c.LogSize, EpochURLs: c.From}, c.RequestIDs...)
-	if err != nil {
-		return err
-	}
-	output := bufio.NewWriter(os.Stdout)
-	fmt.Fprintf(output, "Returns recorded now: %d, earlier: %d. Each permits one replacement that is logged after it.\n", newCount, len(c.RequestIDs)-newCount)
-	for _, requestID := range c.RequestIDs {
-		if logSize := ledger.GetReturnLogSize(requestID); logSize > 0 {
-			fmt.Fprintf(output, "%q is returned at log size %d\n", requestID, logSize)
-		}
-	}
-	return output.Flush()
 }
 
 type bankRefuseCommand struct{ bankRunFlags }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,7 +54,7 @@ func (c *cancelCommand) buildRequest(ctx context.Context) (expectedRequest, erro
 	if c.Expected == "" {
 		return expectedRequest{Request: client.Request{RequestID: c.RequestID, KeyID: c.Key}}, nil
 	}
-	options, err := c.ExpectedFormat.buildOptions()
+	options, err := c.ExpectedFormat.buildOptionsForKey(cmp.Or(c.ExpectedFormat.ExpectedKey, c.Key))
 	if err != nil {
 		return expectedRequest{}, err
 	}

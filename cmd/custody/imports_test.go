@@ -65,7 +65,7 @@ func TestImportBoundaries(t *testing.T) {
 		"internal/coordinator": common,
 		"internal/verify":      append([]string{"internal/governance"}, common...),
 		"internal/sdk":         append([]string{"internal/config", "internal/coordinator"}, common...),
-		"bank":                 append([]string{"internal/account", "internal/scheme", "internal/governance", "internal/verify"}, common...),
+		"bank":                 append([]string{"internal/account", "internal/iso20022", "internal/scheme", "internal/governance", "internal/verify"}, common...),
 		"client":               append([]string{"internal/config", "internal/coordinator", "internal/sdk"}, common...),
 		"internal/replica":     append([]string{"examples", "internal/config", "internal/coordinator", "internal/governance"}, common...),
 

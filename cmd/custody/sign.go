@@ -15,16 +15,28 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
-// payoutFileFlags are the options of the commands that read a payout file.
+// payoutFileFlags are the options of the commands that compare the log with a payout file.
 type payoutFileFlags struct {
+	formatFlags
+	ExpectedKey string `help:"The key of the payouts of an expected pain.001 file." placeholder:"KEY_ID"`
+}
+
+func (f *payoutFileFlags) buildOptions() (payoutfile.ReadOptions, error) {
+	return f.buildOptionsForKey(f.ExpectedKey)
+}
+
+// formatFlags are the options of all commands that read a payout file.
+type formatFlags struct {
 	Profile          string   `help:"A TOML file that says which columns make up each field, for a payout file with its own column names." placeholder:"FILE"`
 	DecimalSeparator string   `help:"Read every amount with a decimal point or comma. Without it, an amount such as 1,234 is refused." enum:",point,comma" default:"" placeholder:"point|comma"`
-	IgnoreColumn     []string `help:"State that this column has no bearing on the payment. Repeatable." sep:"none" placeholder:"NAME"`
+	IgnoreColumn     []string `help:"State that this column, or this element of a pain.001 file, has no bearing on the payment. Repeatable." sep:"none" placeholder:"NAME"`
+	ExecutingBank    string   `help:"The bank of those payouts of a pain.001 file whose debtor's agent has neither a BIC nor a bank code." placeholder:"NAME"`
 	AcceptValue      []string `help:"State that this value or title in the payout file is correct, although a check objects to it. Repeatable." sep:"none" placeholder:"VALUE"`
 }
 
-func (f *payoutFileFlags) buildOptions() (options payoutfile.ReadOptions, err error) {
+func (f *formatFlags) buildOptionsForKey(keyID string) (options payoutfile.ReadOptions, err error) {
 	options = payoutfile.ReadOptions{DecimalSeparator: payoutfile.DecimalSeparator(f.DecimalSeparator), IgnoredColumns: f.IgnoreColumn, AcceptedValues: f.AcceptValue}
+	options.KeyID, options.ExecutingBank = keyID, f.ExecutingBank
 	if f.Profile == "" {
 		return options, nil
 	}
@@ -40,21 +52,22 @@ func (f *payoutFileFlags) buildOptions() (options payoutfile.ReadOptions, err er
 }
 
 type signCommand struct {
-	Connection    gatewayFlags    `embed:""`
-	Out           string          `help:"File for the receipts, one a line. Rows whose receipt it already holds are not sent again." placeholder:"RECEIPTS"`
-	ExpectCount   *int            `help:"Sign nothing unless the file has this many distinct payouts." placeholder:"N"`
-	ExpectTotal   []string        `help:"Sign nothing unless the payouts add up to this. Repeat it for each currency." sep:"none" placeholder:"EUR=1250.00"`
-	Format        payoutFileFlags `embed:""`
-	RetryTimeout  time.Duration   `help:"How long to retry while the service is overloaded or unavailable." default:"30s"`
-	SkipVoidCheck bool            `help:"Do not ask the public log whether the rows are void. Exit code 0 then does not mean that a bank will pay them."`
-	DryRun        bool            `help:"Validate the file and print its payouts, without signing. With --policy, also check its keys and limits against the public log."`
-	Submitter     string          `help:"With --dry-run and --policy, also check this submitter's grants, prefix and limits." placeholder:"SUBMITTER"`
-	File          string          `arg:"" help:"CSV or JSON Lines with the fields request_id, key_id, amount, currency, beneficiary and reference, and optionally account, executing_bank, pay_by and replaces. With the column scheme, and debtor_name and debtor_account, the parties see no payee. Other columns need --profile."`
+	Connection    gatewayFlags  `embed:""`
+	Out           string        `help:"File for the receipts, one a line. Rows whose receipt it already holds are not sent again." placeholder:"RECEIPTS"`
+	ExpectCount   *int          `help:"Sign nothing unless the file has this many distinct payouts." placeholder:"N"`
+	ExpectTotal   []string      `help:"Sign nothing unless the payouts add up to this. Repeat it for each currency." sep:"none" placeholder:"EUR=1250.00"`
+	Key           string        `help:"The key that signs the payouts of a pain.001 file." placeholder:"KEY_ID"`
+	Format        formatFlags   `embed:""`
+	RetryTimeout  time.Duration `help:"How long to retry while the service is overloaded or unavailable." default:"30s"`
+	SkipVoidCheck bool          `help:"Do not ask the public log whether the rows are void. Exit code 0 then does not mean that a bank will pay them."`
+	DryRun        bool          `help:"Validate the file and print its payouts, without signing. With --policy, also check its keys and limits against the public log."`
+	Submitter     string        `help:"With --dry-run and --policy, also check this submitter's grants, prefix and limits." placeholder:"SUBMITTER"`
+	File          string        `arg:"" help:"CSV or JSON Lines with the fields request_id, key_id, amount, currency, beneficiary and reference, and optionally account, executing_bank, pay_by and replaces. With the column scheme, and debtor_name and debtor_account, the parties see no payee. Other columns need --profile. An ISO 20022 pain.001 file needs --key."`
 }
 
 func (c *signCommand) Run(ctx context.Context) error {
 	defer runtime.KeepAlive(allocateBallast())
-	readOptions, err := c.Format.buildOptions()
+	readOptions, err := c.Format.buildOptionsForKey(c.Key)
 	if err != nil {
 		return err
 	}

@@ -315,6 +315,8 @@ components:
         bic: {type: string, maxLength: 11, description: "The beneficiary's bank."}
         bank_code: {type: string, maxLength: 35, description: "The national code of the beneficiary's bank, for general."}
         clearing_system: {type: string, maxLength: 5, description: "The kind of bank_code, such as USABA or GBDSC."}
+        debtor_bank_code: {type: string, maxLength: 35, description: "The national code that completes a debtor_account that is no IBAN."}
+        debtor_clearing_system: {type: string, maxLength: 5, description: "The kind of debtor_bank_code."}
         purpose: {type: string, maxLength: 4}
         category_purpose: {type: string, maxLength: 4}
         service_level: {type: string, maxLength: 4}

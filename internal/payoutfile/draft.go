@@ -55,7 +55,7 @@ func (l *layout) proposeColumns(f field) (columns []*column) {
 // addDraft appends a profile for the file to err, unless the user gave one. The draft does not load
 // before the user has named the request ID's column, and has decided on each other column that has values and no harmless name.
 func (l *layout) addDraft(err error) error {
-	if !l.profile.isStandard {
+	if !l.profile.isStandard || l.isInitiation {
 		return err
 	}
 	var fields, requirements strings.Builder

@@ -16,11 +16,16 @@ type RowError struct {
 	Column int
 	// Field is empty if the problem is not with one field.
 	Field string
-	Cause error
+	// EndToEndID is set for a transaction of a pain.001 file.
+	EndToEndID string
+	Cause      error
 }
 
 func (e *RowError) Error() string {
 	position := fmt.Sprintf("line %d", e.Line)
+	if e.EndToEndID != "" {
+		position += fmt.Sprintf(", EndToEndId %.64q", e.EndToEndID)
+	}
 	if e.Column > 0 {
 		position += strings.TrimSuffix(fmt.Sprintf(", column %d (%s)", e.Column, e.Field), " ()")
 	} else if e.Field != "" {

@@ -106,6 +106,12 @@ type layout struct {
 	duplicateErr error
 	// paddedRequestIDs holds the IDs whose opening quote follows an invisible character.
 	paddedRequestIDs []string
+
+	// isInitiation is true for pain.001. unsignedElements then has the paths of what is not
+	// signed, and elementObjections names those that could change a payment.
+	isInitiation      bool
+	unsignedElements  []string
+	elementObjections RowErrors
 }
 
 func (l *layout) addColumn(name string, position int) (*column, error) {

@@ -48,7 +48,7 @@ func TestRowWithAnotherMeaningIsRefused(t *testing.T) {
 		"text before an IBAN":                     {formatFile("account", "Konto: "+germanIBAN)},
 		"needs a new request ID":                  {formatFile("replaces", "a")},
 		`file lacks the columns "request_id", "k`: {"Export\nid;Amount;Currency;Payee\n1;2;EUR;A\n"},
-		"is ISO 20022 XML":                        {`<?xml version="1.0"?>` + "\n" + `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.001.001.09">`},
+		"expected ISO 20022 pain.001":             {`<?xml version="1.0"?>` + "\n" + `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.008.001.08">`},
 		"is a SWIFT MT":                           {"{1:F01BANKDEFFAXXX0000000000}{2:I101}"},
 		"on several lines":                        {"{\n  \"payouts\": []\n}"},
 		"order of day and month":                  {formatFile("pay_by", "03/04/2040")},

@@ -1,7 +1,7 @@
 // Package payoutfile reads payout files, and turns each row into one canonical record,
 // which is its message unless the file has a scheme.
 //
-// A reader splits CSV or JSON Lines into cells, and a Profile says which cells make up each field.
+// A reader splits CSV, JSON Lines or pain.001 into cells, and a Profile says which cells make up each field.
 // An error means that a row has no message, or has more than one. An objection means that the file
 // has a reading which must not be signed, because it may not be the one that the author meant. Such a
 // file can still be compared with the log, and its logged rows get their receipts. So a new check

@@ -109,6 +109,7 @@ func (v *validator) addObjections(r *checkedRow, earlier *Row) {
 			v.addObjection(r, fieldRequestID, pair[slices.IndexFunc(pair[:], lint.IsOrderNumber)], err)
 		}
 	}
+	v.nameTransaction(r)
 	for _, objection := range r.objections {
 		v.objections.AddError(objection)
 	}
@@ -148,7 +149,7 @@ func (v *validator) findColumnObjections() (excludesRows bool, err error) {
 
 // findFileObjections returns the objections to the rows and to the titles.
 func (v *validator) findFileObjections() error {
-	err := errors.Join(v.objections.GetError(), v.checkTitles("a title", v.titles))
+	err := errors.Join(v.objections.GetError(), v.elementObjections.GetError(), v.checkTitles("a title", v.titles))
 	if !v.hasSingleReading.Load() {
 		err = errors.Join(err, v.splitObjections.GetError())
 	}

@@ -22,7 +22,9 @@ type ReadOptions struct {
 	ExpectedTotals []string
 	// Profile is nil for a file whose columns have the fields' names.
 	Profile *Profile
-	// IgnoredColumns names the columns that have no bearing on the payment.
+	// KeyID is the key of each payout of a pain.001 file, and ExecutingBank the bank of those whose DbtrAgt names none.
+	KeyID, ExecutingBank string
+	// IgnoredColumns names the columns or elements that have no bearing on the payment.
 	IgnoredColumns []string
 	// AcceptedValues holds the values and titles that the user declares correct.
 	AcceptedValues []string

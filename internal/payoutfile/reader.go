@@ -20,15 +20,13 @@ const (
 )
 
 const acceptedFormats = "expected CSV with the header request_id,key_id,amount,currency,beneficiary,reference or a --profile for its own, " +
-	"or JSON Lines with one object a line, in UTF-8 or in UTF-16 with a byte-order mark"
+	"JSON Lines with one object a line, or ISO 20022 pain.001, in UTF-8 or in UTF-16 with a byte-order mark"
 
 // otherFormats names the formats that users mistake for a payout file, by their start.
 var otherFormats = []struct{ pattern, name string }{
 	{`^PK\x03\x04`, "a workbook or another ZIP archive"},
 	{`^%PDF`, "a PDF document"},
 	{`\x00`, "binary, such as a workbook, or is UTF-16 without a byte-order mark"},
-	{`(?s)^<.*iso:20022`, "ISO 20022 XML"},
-	{`^<[?!\pL]`, "XML or HTML"},
 	{`^(\{1:|:20:)`, "a SWIFT MT message"},
 	{`^101[ \d]{20}\d{6}`, "a NACHA (ACH) file"},
 	{`^(UNA|UNB\+)`, "an EDIFACT interchange"},
@@ -40,10 +38,25 @@ func decodeText(input io.Reader) io.Reader {
 	return transform.NewReader(input, unicode.BOMOverride(transform.Nop))
 }
 
-// newRowReader reads JSON Lines if the text starts with "{", and CSV otherwise. It fills in l. readRow returns the next
-// row that is not empty, or io.EOF. Reading can continue after a *RowError, and after no other error.
+// markupSyntax matches the start of XML or HTML.
+var markupSyntax = regexp.MustCompile(`^\s*<[?!\pL]`)
+
+// newRowReader reads pain.001, JSON Lines if the text starts with "{", and CSV otherwise. It fills in l. readRow returns
+// the next row that is not empty, or io.EOF. Reading can continue after a *RowError, and after no other error.
 func newRowReader(input io.Reader, l *layout) (readRow func() (row, error), err error) {
-	text := bufio.NewReaderSize(decodeText(input), MaxRowSize)
+	// An XML file declares its own encoding, so its reader gets the bytes as they are.
+	raw := bufio.NewReaderSize(input, formatProbeSize)
+	start, err := raw.Peek(formatProbeSize)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	if markupSyntax.MatchReader(bufio.NewReader(decodeText(bytes.NewReader(start)))) {
+		return newInitiationReader(raw, l)
+	}
+	if l.options.IsSigning && l.options.KeyID+l.options.ExecutingBank != "" {
+		return nil, errors.New("--key and --executing-bank are only for a pain.001 file; another file needs the columns, or a --profile with their values")
+	}
+	text := bufio.NewReaderSize(decodeText(raw), MaxRowSize)
 	if l.profile.isStandard {
 		isPrivate, err := hasScheme(text, l.options)
 		if err != nil {

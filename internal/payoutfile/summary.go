@@ -75,6 +75,9 @@ func (s *Summary) String() string {
 	if unsigned := slices.DeleteFunc(slices.Clone(s.layout.columns), func(c *column) bool { return len(c.fields) > 0 }); len(unsigned) > 0 {
 		fmt.Fprintf(&text, "Columns that are not signed: %.64q\n", unsigned[:min(len(unsigned), maxListedColumns)])
 	}
+	if unsigned := s.layout.unsignedElements; len(unsigned) > 0 {
+		fmt.Fprintf(&text, "Elements that are not signed: %.64q\n", unsigned[:min(len(unsigned), maxListedColumns)])
+	}
 	if s.withoutAccountCount > 0 {
 		fmt.Fprintf(&text, "Payouts without an account, which `custody bank accept` rejects: %d\n", s.withoutAccountCount)
 	}

@@ -90,6 +90,7 @@ func (v *validator) addRows(chunk []checkedRow) error {
 				return err
 			}
 		}
+		v.nameTransaction(r)
 		for _, problem := range r.problems {
 			v.problems.AddError(problem)
 		}
@@ -111,6 +112,10 @@ func (v *validator) addPayout(r *checkedRow) error {
 				r.problems = append(r.problems, &RowError{Line: r.line, Cause: err})
 			}
 		}
+	case v.isInitiation:
+		// The control totals count both transactions, even if they are equal.
+		v.summary.conflictLines[request.RequestID] = earlier.Line
+		r.problems = append(r.problems, &RowError{Line: r.line, Cause: fmt.Errorf("the transaction on line %d has the same EndToEndId, which is the request ID, so only one of them would be paid", earlier.Line)})
 	case !earlier.HasContent(request.KeyID, request.Message):
 		v.summary.conflictLines[request.RequestID] = earlier.Line
 		r.problems = append(r.problems, v.newFieldError(&r.row, fieldRequestID, fmt.Errorf("%q is also on line %d, with different content", request.RequestID, earlier.Line)))

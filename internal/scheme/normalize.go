@@ -24,12 +24,14 @@ func Normalize(payout *receipt.Payout) {
 		}
 	}
 	payout.Scheme = strings.ToLower(payout.Scheme)
-	for _, code := range [...]*string{&payout.BIC, &payout.ClearingSystem, &payout.Purpose, &payout.CategoryPurpose, &payout.ServiceLevel,
+	for _, code := range [...]*string{&payout.BIC, &payout.ClearingSystem, &payout.DebtorClearingSystem, &payout.Purpose, &payout.CategoryPurpose, &payout.ServiceLevel,
 		&payout.ChargeBearer, &payout.BeneficiaryAddress.Country, &payout.DebtorAddress.Country} {
 		*code = strings.ToUpper(*code)
 	}
 	payout.Account, payout.DebtorAccount = NormalizeAccount(payout.Account), NormalizeAccount(payout.DebtorAccount)
-	payout.BankCode = strings.ReplaceAll(strings.ReplaceAll(payout.BankCode, " ", ""), "-", "")
+	for _, code := range [...]*string{&payout.BankCode, &payout.DebtorBankCode} {
+		*code = strings.ReplaceAll(strings.ReplaceAll(*code, " ", ""), "-", "")
+	}
 	if reference := strings.ToUpper(strings.ReplaceAll(payout.CreditorReference, " ", "")); reference != "" && isoReferenceSyntax.MatchString(reference) {
 		payout.CreditorReference = reference
 	}

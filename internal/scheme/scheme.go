@@ -238,16 +238,49 @@ func (c *checker) checkGeneral() {
 		}
 	}
 	c.addError("debtor_account", CheckDebtorAccount(c.DebtorAccount))
-	c.checkID("bank_code", c.BankCode)
-	c.checkCode("clearing_system", c.ClearingSystem, clearingSystemSyntax, "an ISO 20022 clearing system code of five letters, such as USABA or GBDSC")
-	switch {
-	case c.BankCode == "" && c.ClearingSystem != "":
-		c.addErrorf("bank_code", "value is empty, but clearing_system is set")
-	case c.BankCode != "" && c.ClearingSystem == "":
-		c.addErrorf("clearing_system", "value is empty, but bank_code needs its kind, such as %s", cmp.Or(account.GetDomesticSystem(c.Amount.Currency), account.RoutingNumber))
-	case c.BankCode != "":
-		c.addError("bank_code", account.CheckBankCode(account.ClearingSystem(c.ClearingSystem), c.BankCode))
-	case c.BIC == "" && !account.IsIBAN(c.Account):
+	c.addError("debtor_bank_code", CheckDebtorAccount(c.DebtorBankCode))
+	c.checkBankCode("", c.BankCode, c.ClearingSystem)
+	c.checkBankCode("debtor_", c.DebtorBankCode, c.DebtorClearingSystem)
+	if c.BankCode == "" && c.BIC == "" && !account.IsIBAN(c.Account) {
 		c.addErrorf("bank_code", "value is empty, but an account that is no IBAN needs bank_code or bic")
 	}
+	if c.DebtorBankCode != "" && account.IsIBAN(c.DebtorAccount) {
+		c.addErrorf("debtor_bank_code", "debtor_account is an IBAN, which needs no bank code")
+	}
+	if c.ServiceLevel == SEPAServiceLevel {
+		c.addErrorf("service_level", "the value SEPA needs the scheme sepa")
+	}
+}
+
+func (c *checker) checkBankCode(prefix, code, system string) {
+	if code == "" && system == "" {
+		return
+	}
+	codeField, systemField := prefix+"bank_code", prefix+"clearing_system"
+	c.checkID(codeField, code)
+	c.checkCode(systemField, system, clearingSystemSyntax, "an ISO 20022 clearing system code of five letters, such as USABA or GBDSC")
+	switch {
+	case code == "":
+		c.addErrorf(codeField, "value is empty, but %s is set", systemField)
+	case system == "":
+		c.addErrorf(systemField, "value is empty, but %s needs its kind, such as %s", codeField, cmp.Or(account.GetDomesticSystem(c.Amount.Currency), account.RoutingNumber))
+	default:
+		c.addError(codeField, account.CheckBankCode(account.ClearingSystem(system), code))
+	}
+}
+
+// FormatDebtorAccount returns the debtor's account as a bank's key list names it. A national
+// account number is unique only together with its bank code.
+func FormatDebtorAccount(payout *receipt.Payout) string {
+	if payout.DebtorBankCode == "" {
+		return payout.DebtorAccount
+	}
+	return payout.DebtorBankCode + "/" + payout.DebtorAccount
+}
+
+// IsIdentifier reports whether both schemes permit value as an end-to-end ID.
+func IsIdentifier(value string) bool {
+	c := checker{Payout: new(receipt.Payout)}
+	c.checkID("", value)
+	return c.err == nil
 }

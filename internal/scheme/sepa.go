@@ -11,6 +11,13 @@ import (
 
 // This file has what the European Payments Council's customer-to-PSP guidelines add to the XML schema.
 
+// The only codes that the scheme sepa permits, which a payout may therefore omit.
+const (
+	SEPAServiceLevel  = "SEPA"
+	SEPAChargeBearer  = "SLEV"
+	SEPAReferenceType = "SCOR"
+)
+
 const (
 	maxSEPANameLength = 70
 	maxSEPACents      = 999_999_999_99
@@ -46,12 +53,12 @@ func (c *checker) checkSEPA() {
 	if c.Reference != "" && c.CreditorReference != "" {
 		c.addErrorf("creditor_reference", "the scheme sepa permits either reference or creditor_reference, not both")
 	}
-	for _, field := range [...][3]string{{"service_level", c.ServiceLevel, "SEPA"}, {"charge_bearer", c.ChargeBearer, "SLEV"}, {"creditor_reference_type", c.CreditorReferenceType, "SCOR"}} {
+	for _, field := range [...][3]string{{"service_level", c.ServiceLevel, SEPAServiceLevel}, {"charge_bearer", c.ChargeBearer, SEPAChargeBearer}, {"creditor_reference_type", c.CreditorReferenceType, SEPAReferenceType}} {
 		if field[1] != "" && field[1] != field[2] {
 			c.addErrorf(field[0], "value is %.40q, but the scheme sepa permits only %s", field[1], field[2])
 		}
 	}
-	for _, field := range [...][2]string{{"bank_code", c.BankCode}, {"clearing_system", c.ClearingSystem}} {
+	for _, field := range [...][2]string{{"bank_code", c.BankCode}, {"clearing_system", c.ClearingSystem}, {"debtor_bank_code", c.DebtorBankCode}, {"debtor_clearing_system", c.DebtorClearingSystem}} {
 		if field[1] != "" {
 			c.addErrorf(field[0], "the scheme sepa identifies a bank only by the IBAN and by bic")
 		}

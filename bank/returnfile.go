@@ -1,0 +1,155 @@
+package bank
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/purlane/custody/internal/iso20022"
+	"github.com/purlane/custody/receipt"
+)
+
+// exportIDSyntax matches a result of formatExportID.
+var exportIDSyntax = regexp.MustCompile(`^(\d{1,10})-(\d{1,10})-[\da-f]{12}$`)
+
+// ReadReturnFile returns the request IDs of the payouts that an ISO 20022 pacs.004 document returns,
+// for RecordReturns. It fails unless each transaction identifies one accepted payout, and returns all of it.
+func (l *Ledger) ReadReturnFile(input io.Reader) (requestIDs []string, err error) {
+	if err := l.updateIndex(); err != nil {
+		return nil, err
+	}
+	isReturned := map[location]bool{}
+	err = iso20022.ReadReturns(input, func(returned *iso20022.Return) error {
+		exported, err := l.findReturnedPayout(returned)
+		if err != nil {
+			return err
+		}
+		if err := returned.CheckPayout(&exported.Payout); err != nil {
+			return fmt.Errorf("request_id %q: %w", exported.RequestID, err)
+		}
+		if isReturned[exported.at] {
+			return fmt.Errorf("an earlier transaction also returns request_id %q, so one of them may mean another payment", exported.RequestID)
+		}
+		isReturned[exported.at], requestIDs = true, append(requestIDs, exported.RequestID)
+		return nil
+	})
+	if err != nil {
+		return nil, l.index.discardIfCorrupt(err)
+	}
+	return requestIDs, nil
+}
+
+// exportedPayout has the identifiers that ExportBatch writes.
+type exportedPayout struct {
+	receipt.Payout
+	exportID string
+	at       location
+}
+
+// findReturnedPayout prefers an OrgnlInstrId of this ledger's form. Any other is that of a message between banks.
+func (l *Ledger) findReturnedPayout(returned *iso20022.Return) (*exportedPayout, error) {
+	if !exportIDSyntax.MatchString(returned.InstructionID) {
+		return l.findByEndToEndID(returned.EndToEndID)
+	}
+	exported, err := l.findByExportID(returned.InstructionID)
+	switch {
+	case err != nil:
+		return nil, err
+	case exported == nil:
+		return nil, fmt.Errorf("no batch of this ledger has the OrgnlInstrId %q", returned.InstructionID)
+	case returned.EndToEndID != "" && returned.EndToEndID != exported.EndToEndID:
+		return nil, fmt.Errorf("OrgnlEndToEndId is %.64q, but the payout with the OrgnlInstrId %q has %q", returned.EndToEndID, returned.InstructionID, exported.EndToEndID)
+	}
+	return exported, nil
+}
+
+// findByExportID returns nil if no payout has exportID.
+func (l *Ledger) findByExportID(exportID string) (*exportedPayout, error) {
+	match := exportIDSyntax.FindStringSubmatch(exportID)
+	if match == nil {
+		return nil, nil
+	}
+	number, _ := strconv.Atoi(match[1])
+	offset, _ := strconv.ParseInt(match[2], 10, 64)
+	ordinal := number - l.batches[0].Number
+	if ordinal < 1 || ordinal > l.getLastOrdinal() || offset >= l.batches[ordinal].Size {
+		return nil, nil
+	}
+	exported, err := l.readExportedPayout(newLocation(ordinal, offset))
+	if errors.Is(err, ErrDamaged) || err == nil && exported.exportID != exportID {
+		return nil, nil // Another ledger's offset need not start a line here.
+	}
+	return exported, err
+}
+
+func (l *Ledger) readExportedPayout(at location) (*exportedPayout, error) {
+	payout, err := l.readPayout(at)
+	if err != nil {
+		return nil, err
+	}
+	exported := &exportedPayout{Payout: payout, exportID: l.formatExportID(payout.RequestID, at), at: at}
+	exported.EndToEndID = selectEndToEndID(&payout, exported.exportID)
+	return exported, nil
+}
+
+// findByEndToEndID tries each origin that selectEndToEndID gives an identifier.
+func (l *Ledger) findByEndToEndID(endToEndID string) (*exportedPayout, error) {
+	if endToEndID == "" || endToEndID == iso20022.NotProvided {
+		return nil, errors.New("TxInf has neither an OrgnlEndToEndId nor an OrgnlInstrId of this ledger")
+	}
+	var matches []*exportedPayout
+	addMatch := func(exported *exportedPayout) {
+		if exported != nil && exported.EndToEndID == endToEndID && !slices.ContainsFunc(matches, func(other *exportedPayout) bool { return other.at == exported.at }) {
+			matches = append(matches, exported)
+		}
+	}
+	exported, err := l.findByExportID(endToEndID)
+	if err != nil {
+		return nil, err
+	}
+	addMatch(exported)
+	for _, kind := range [...]byte{keyPayment, keyLastEndToEndID, keyFirstEndToEndID} {
+		at, found, err := l.index.findLocation(computeKey(kind, endToEndID))
+		if err != nil {
+			return nil, err
+		} else if !found {
+			continue
+		}
+		if kind == keyFirstEndToEndID {
+			at = math.MaxUint64 - at
+		}
+		if at.getBatch() == 0 {
+			return nil, fmt.Errorf("OrgnlEndToEndId %.64q may be that of a payout from before this ledger began; record that return by its request ID", endToEndID)
+		}
+		if exported, err = l.readExportedPayout(at); err != nil {
+			return nil, err
+		}
+		addMatch(exported)
+	}
+	switch len(matches) {
+	case 0:
+		return nil, fmt.Errorf("no batch of this ledger has a payout with the OrgnlEndToEndId %.64q", endToEndID)
+	case 1:
+		return matches[0], nil
+	}
+	return nil, fmt.Errorf("OrgnlEndToEndId %q is ambiguous, since the payouts %q and %q both have it; record that return by its request ID", endToEndID, matches[0].RequestID, matches[1].RequestID)
+}
+
+// hasOwnEndToEndID is false if the request ID or the export ID leads from a return to payout.
+func hasOwnEndToEndID(payout *receipt.Payout) bool {
+	return payout.EndToEndID != "" && payout.EndToEndID != payout.RequestID
+}
+
+func indexEndToEndID(payout *receipt.Payout, at location, addEntry func(indexEntry) error) error {
+	if !hasOwnEndToEndID(payout) {
+		return nil
+	}
+	if err := addEntry(indexEntry{computeKey(keyLastEndToEndID, payout.EndToEndID), at}); err != nil {
+		return err
+	}
+	return addEntry(indexEntry{computeKey(keyFirstEndToEndID, payout.EndToEndID), math.MaxUint64 - at})
+}

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/purlane/custody/bank"
+	"github.com/purlane/custody/internal/platform/process"
+)
+
+type bankReturnCommand struct {
+	Ledger  ledgerFlags `embed:""`
+	LogSize uint64      `placeholder:"N" help:"Only to repeat returns after a restore: the log size that this command printed for them."`
+	epochURLFlags
+	File       string   `placeholder:"FILE" help:"An ISO 20022 pacs.004 file with the returns, in place of request IDs. All of them are recorded, or none."`
+	RequestIDs []string `arg:"" optional:"" name:"request-id" help:"The request IDs of the payouts."`
+}
+
+func (c *bankReturnCommand) readFile(ctx context.Context, ledger *bank.Ledger) ([]string, error) {
+	input, err := process.OpenInput(ctx, c.File)
+	if err != nil {
+		return nil, err
+	}
+	defer input.Close()
+	requestIDs, err := ledger.ReadReturnFile(input)
+	if err != nil {
+		return nil, fmt.Errorf("no return is recorded: %s: %w", c.File, err)
+	}
+	return requestIDs, nil
+}
+
+func (c *bankReturnCommand) Run(ctx context.Context) error {
+	if (c.File == "") == (len(c.RequestIDs) == 0) {
+		return errors.New("expected either request IDs or --file")
+	}
+	ledger, err := bank.Open(c.Ledger.State)
+	if err != nil {
+		return err
+	}
+	defer ledger.Close()
+	if c.File != "" {
+		if c.RequestIDs, err = c.readFile(ctx, ledger); err != nil {
+			return err
+		}
+	}
+	newCount, err := ledger.RecordReturnsWithOptions(ctx, bank.ReturnOptions{LogSize: c.LogSize, EpochURLs: c.From}, c.RequestIDs...)
+	if err != nil && c.File == "" && strings.EqualFold(filepath.Ext(c.RequestIDs[0]), ".xml") {
+		return fmt.Errorf("%w; pass a pacs.004 file with --file", err)
+	} else if err != nil {
+		return err
+	}
+	output := bufio.NewWriter(os.Stdout)
+	fmt.Fprintf(output, "Returns recorded now: %d, earlier: %d. Each permits one replacement that is logged after it.\n", newCount, len(c.RequestIDs)-newCount)
+	for _, requestID := range c.RequestIDs {
+		if logSize := ledger.GetReturnLogSize(requestID); logSize > 0 {
+			fmt.Fprintf(output, "%q is returned at log size %d\n", requestID, logSize)
+		}
+	}
+	return output.Flush()
+}
