@@ -135,11 +135,8 @@ func (c *Client) Sign(ctx context.Context, request Request) (*receipt.Receipt, e
 // call sent nothing. If ctx ends after sending, the unanswered requests have
 // results with CodeUnavailable. SignBatch does not retain requests.
 func (c *Client) SignBatch(ctx context.Context, requests []Request) ([]Result, error) {
-	if len(requests) == 0 {
-		return nil, Errorf(CodeInvalidRequest, "requests has 0 elements, expected 1 to %d", MaxBatchSize)
-	}
-	if len(requests) > MaxBatchSize {
-		return nil, Errorf(CodeTooLarge, "requests has %d elements, expected 1 to %d", len(requests), MaxBatchSize)
+	if err := checkBatchSize("requests", len(requests)); err != nil {
+		return nil, err
 	}
 	results := make([]Result, len(requests))
 	valid := make([]sdk.Request, 0, len(requests))

@@ -30,7 +30,8 @@ const (
 	// CodeArchived means that the request ID is proven to be logged, so it must not be
 	// reissued, but that no party supplied its message. Sign gets its receipt.
 	CodeArchived Code = "archived"
-	// CodeLimitExceeded means that a spending limit, which Detail names, refuses the request.
+	// CodeLimitExceeded means that a spending limit, which Detail names, refuses the request,
+	// or that a namespace has all the keys that it may have.
 	CodeLimitExceeded Code = "limit_exceeded"
 	// CodeTooLarge means that a message or a batch exceeds its limit. Nothing was sent.
 	CodeTooLarge Code = "too_large"

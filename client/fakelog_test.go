@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/purlane/custody/internal/crypto/derive"
 	"github.com/purlane/custody/internal/crypto/frost/frosttest"
 	"github.com/purlane/custody/internal/network/entrycodec"
 	"github.com/purlane/custody/internal/network/wire"
@@ -14,11 +15,14 @@ import (
 	"github.com/purlane/custody/internal/tlog/cosign"
 	"github.com/purlane/custody/internal/tlog/multiproof"
 	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
 )
 
 const (
 	testKeyID   = "key-0"
 	frozenKeyID = "frozen"
+	// testPrefix is that of a namespace whose root has the shares of testKeyID.
+	testPrefix = "shop-"
 )
 
 var (
@@ -41,6 +45,9 @@ type fakeLog struct {
 	indexes    map[string]uint64
 	subtrees   map[[2]uint64][32]byte
 	applied    map[protocol.Digest]*appliedEnvelope
+	// keyIndexes has the activation of each derived key. The next pendingRootCount creations are refused.
+	keyIndexes       map[string]uint64
+	pendingRootCount int
 }
 
 // appliedEnvelope has the index of each position that is not refused.
@@ -54,7 +61,7 @@ type appliedEnvelope struct {
 func newFakeLog() *fakeLog {
 	return &fakeLog{
 		identities: protocoltest.NewCluster("test.example/client"), requests: []loggedRequest{{entry: []byte("genesis")}},
-		indexes: map[string]uint64{}, subtrees: map[[2]uint64][32]byte{}, applied: map[protocol.Digest]*appliedEnvelope{},
+		keyIndexes: map[string]uint64{}, indexes: map[string]uint64{}, subtrees: map[[2]uint64][32]byte{}, applied: map[protocol.Digest]*appliedEnvelope{},
 	}
 }
 
@@ -78,7 +85,33 @@ func (l *fakeLog) ReadSubtreeHash(begin, end uint64) ([32]byte, error) {
 	return hash, nil
 }
 
+// computeKey gives an ID outside the namespace the root itself, with the tweak 0.
+func (l *fakeLog) computeKey(keyID []byte) derive.Key {
+	if !bytes.HasPrefix(keyID, []byte(testPrefix)) {
+		return derive.Key{PublicKey: testGroupKey.PublicKey}
+	}
+	return assert.RequireValue(derive.NewRoot(l.identities.Genesis.ClusterID(), testGroupKey.PublicKey)).ComputeKey(keyID)
+}
+
+func (l *fakeLog) createKey(keyID []byte) (uint64, wire.Refusal_Code) {
+	switch {
+	case !bytes.HasPrefix(keyID, []byte(testPrefix)):
+		return 0, wire.Refusal_CODE_FORBIDDEN
+	case l.pendingRootCount > 0:
+		l.pendingRootCount--
+		return 0, wire.Refusal_CODE_UNKNOWN_KEY
+	case l.keyIndexes[string(keyID)] == 0:
+		entry := receipt.ActivationEntry{PublicKey: l.computeKey(keyID).PublicKey, KeyID: keyID}
+		l.keyIndexes[string(keyID)] = uint64(len(l.requests))
+		l.requests = append(l.requests, loggedRequest{entry: entry.Append(nil), salt: make([]byte, protocol.SaltSize)})
+	}
+	return l.keyIndexes[string(keyID)], 0
+}
+
 func (l *fakeLog) applyRequest(kind protocol.EnvelopeKind, request *protocol.Request) (uint64, wire.Refusal_Code) {
+	if kind == protocol.KindKeys {
+		return l.createKey(request.KeyID)
+	}
 	index, found := l.indexes[string(request.ID)]
 	switch keyID := string(request.KeyID); {
 	case found && kind == protocol.KindCancellations && l.requests[index].keyID != keyID:
@@ -95,17 +128,17 @@ func (l *fakeLog) applyRequest(kind protocol.EnvelopeKind, request *protocol.Req
 		return index, 0
 	case keyID == frozenKeyID:
 		return 0, wire.Refusal_CODE_FORBIDDEN
-	case keyID != testKeyID:
+	case keyID != testKeyID && l.keyIndexes[keyID] == 0:
 		return 0, wire.Refusal_CODE_UNKNOWN_KEY
 	}
-	logged := loggedRequest{salt: make([]byte, protocol.SaltSize), keyID: testKeyID}
+	logged := loggedRequest{salt: make([]byte, protocol.SaltSize), keyID: string(request.KeyID)}
 	if kind == protocol.KindCancellations {
 		entry := receipt.CancellationEntry{KeyID: request.KeyID, RequestID: request.ID, SubmitterID: []byte("backend")}
 		logged.entry = entry.Append(nil)
 	} else {
 		logged.salt, logged.message = request.Opening[:protocol.SaltSize], request.GetMessage()
 		entry := receipt.RequestEntry{
-			PublicKey: testGroupKey.PublicKey, Commitment: receipt.ComputeCommitment(logged.salt, logged.message),
+			PublicKey: l.computeKey(request.KeyID).PublicKey, Commitment: receipt.ComputeCommitment(logged.salt, logged.message),
 			KeyID: request.KeyID, RequestID: request.ID, SubmitterID: []byte("backend"),
 		}
 		logged.entry = entry.Append(nil)
@@ -125,7 +158,11 @@ func (l *fakeLog) applyEnvelope(envelope *protocol.Envelope) *appliedEnvelope {
 		if index, code := l.applyRequest(envelope.Kind, &envelope.Requests[position]); code == 0 {
 			applied.indexes[uint32(position)] = index
 		} else {
-			applied.refusals = append(applied.refusals, &wire.Refusal{Position: uint32(position), Code: code, Detail: "honest detail"})
+			refusal := &wire.Refusal{Position: uint32(position), Code: code, Detail: "honest detail"}
+			if envelope.Kind == protocol.KindKeys && code == wire.Refusal_CODE_UNKNOWN_KEY {
+				refusal.Cause = wire.Refusal_CAUSE_ROOT_PENDING
+			}
+			applied.refusals = append(applied.refusals, refusal)
 		}
 	}
 	applied.checkpoint, l.applied[envelope.Digest] = l.cosignTree(), applied

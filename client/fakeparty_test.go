@@ -1,12 +1,15 @@
 package client
 
 import (
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/purlane/custody/internal/crypto/curve"
+	"github.com/purlane/custody/internal/crypto/derive"
 	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/crypto/frost/frosttest"
 	"github.com/purlane/custody/internal/network/transport"
@@ -115,6 +118,9 @@ func listKeys(query *wire.KeyQuery) *wire.KeyList {
 	if query.ListsGrantedKeys {
 		list.GrantedKeyIds = []string{testKeyID}
 	}
+	if query.AcceptsNamespaces && slices.ContainsFunc(query.KeyIds, func(keyID string) bool { return strings.HasPrefix(keyID, testPrefix) }) {
+		list.Namespaces = []*wire.Key{{KeyId: testPrefix + "*", PublicKey: testGroupKey.PublicKey[:], Commitments: testGroupKey.Commitments, Holders: uint32(protocol.AllParties)}}
+	}
 	for _, keyID := range query.KeyIds {
 		if key := map[string]*frost.GroupKey{testKeyID: testGroupKey, frozenKeyID: testGroupKey, "": testLogKey}[keyID]; key != nil {
 			list.Keys = append(list.Keys, &wire.Key{KeyId: keyID, PublicKey: key.PublicKey[:], Commitments: key.Commitments, Holders: uint32(protocol.AllParties)})
@@ -179,16 +185,23 @@ func (p *fakeParty) runJob(job *wire.Job) *wire.JobResult {
 	if len(job.SigningPackage) < len(job.Positions)*frost.PackageItemSize {
 		job.SigningPackage = curve.ExpandEncodings(job.SigningPackage)
 	}
-	var items []frosttest.SignItem
+	var keys []derive.Key
+	var publicKeys [][32]byte
 	var loggedNonces []frost.Nonce
 	var signingPackage []byte
 	for i, position := range job.Positions {
-		if _, isLogged := p.submissions[job.SubmissionId].indexes[position]; isLogged {
-			items, loggedNonces = append(items, frosttest.SignItem{Share: &testShares[p.id-1], Message: result.Messages[len(items)]}), append(loggedNonces, nonces[i])
+		if index, isLogged := p.submissions[job.SubmissionId].indexes[position]; isLogged {
+			p.cluster.mutex.Lock()
+			key := p.cluster.computeKey([]byte(p.cluster.requests[index].keyID))
+			p.cluster.mutex.Unlock()
+			keys, publicKeys, loggedNonces = append(keys, key), append(publicKeys, key.PublicKey), append(loggedNonces, nonces[i])
 			signingPackage = append(signingPackage, job.SigningPackage[i*frost.PackageItemSize:][:frost.PackageItemSize]...)
 		}
 	}
-	clear(nonces[:len(job.Positions)]) // frosttest.ComputeShares refuses a nonce that is named again.
-	result.Shares, result.Messages = assert.RequireValue(frosttest.ComputeShares(p.id, signers, signingPackage, items, loggedNonces)), nil
+	clear(nonces[:len(job.Positions)]) // AppendDerivedShare refuses a nonce that is named again.
+	for i, prepared := range assert.RequireValue(frost.PrepareShares(p.id, signers, signingPackage, publicKeys, result.Messages[:len(keys)])) {
+		result.Shares = assert.RequireValue(prepared.AppendDerivedShare(result.Shares, &testShares[p.id-1].Secret, &keys[i].Tweak, &loggedNonces[i]))
+	}
+	result.Messages = nil
 	return result
 }

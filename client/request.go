@@ -38,6 +38,16 @@ func (r Result) Unpack() (*receipt.Receipt, error) {
 	return r.Receipt, nil
 }
 
+func checkBatchSize(field string, count int) error {
+	switch {
+	case count == 0:
+		return Errorf(CodeInvalidRequest, "%s has 0 elements, expected 1 to %d", field, MaxBatchSize)
+	case count > MaxBatchSize:
+		return Errorf(CodeTooLarge, "%s has %d elements, expected 1 to %d", field, count, MaxBatchSize)
+	}
+	return nil
+}
+
 func (r *Request) validateIDs() *Error {
 	if err := protocol.ValidateRequestID(r.RequestID); err != nil {
 		return Errorf(CodeInvalidRequest, "%w", err)

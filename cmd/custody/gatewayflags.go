@@ -15,13 +15,18 @@ import (
 
 // gatewayFlags are the options of the commands that call a gateway.
 type gatewayFlags struct {
+	connectionFlags
+	Policy string `help:"Trust policy to verify each answer against, rather than trust the gateway." placeholder:"FILE"`
+}
+
+// connectionFlags say how to reach a gateway.
+type connectionFlags struct {
 	Gateway   string `help:"Base URL of the gateway: https, or http on this machine." placeholder:"URL"`
 	TokenFile string `help:"File with the gateway's bearer token." placeholder:"FILE"`
-	Policy    string `help:"Trust policy to verify each answer against, rather than trust the gateway." placeholder:"FILE"`
 	CAFile    string `name:"ca-file" help:"PEM certificates to trust for an https gateway, instead of the system's." placeholder:"FILE"`
 }
 
-func (f *gatewayFlags) createClient() (*gatewayclient.Client, error) {
+func (f *connectionFlags) createClient() (*gatewayclient.Client, error) {
 	if f.Gateway == "" || f.TokenFile == "" {
 		return nil, errors.New("--gateway and --token-file are required")
 	}

@@ -16,13 +16,17 @@ import (
 )
 
 type keysCommand struct {
-	Policy string `required:"" help:"The cluster's trust policy, policy.txt." placeholder:"FILE"`
+	Policy string `help:"The cluster's trust policy, policy.txt. Only create works without it, and then trusts the gateway." placeholder:"FILE"`
 
-	List   listKeysCommand  `cmd:"" help:"List the active payout keys."`
-	Export exportKeyCommand `cmd:"" help:"Print a public key with the proof that the log activated it."`
+	Create createDerivedKeysCommand `cmd:"" help:"Create keys in a namespace, through a gateway."`
+	List   listKeysCommand          `cmd:"" help:"List the active payout keys."`
+	Export exportKeyCommand         `cmd:"" help:"Print a public key with the proof that the log activated it."`
 }
 
 func createLogClient(ctx context.Context, policyPath string) (*logclient.Client, error) {
+	if policyPath == "" {
+		return nil, errors.New("--policy is required")
+	}
 	policy, err := loadLatestPolicy(ctx, policyPath)
 	if err != nil {
 		return nil, err

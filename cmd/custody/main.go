@@ -52,7 +52,7 @@ type commandLine struct {
 	Status     statusCommand     `cmd:"" group:"operations" help:"Show each party's height, lag, recovery state and suspicions."`
 	Recover    recoverCommand    `cmd:"" group:"operations" help:"Let a stale replica vote when the cluster has no quorum without it."`
 	Governance governanceCommand `cmd:"" group:"operations" help:"Propose, inspect, approve and submit changes of keys and submitters."`
-	Keys       keysCommand       `cmd:"" group:"operations" help:"List and export payout keys, verified against the log."`
+	Keys       keysCommand       `cmd:"" group:"operations" help:"Create, list and export payout keys, verified against the log."`
 
 	// Commands of the group "servers".
 	Replica replicaCommand `cmd:"" group:"servers" help:"Run a party's replica: consensus, storage and the public log."`

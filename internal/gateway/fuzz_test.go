@@ -23,3 +23,20 @@ func FuzzDecodeRequest(f *testing.F) {
 		}
 	})
 }
+
+// FuzzDecodeKeyIDs checks that each result without an error has its ID.
+func FuzzDecodeKeyIDs(f *testing.F) {
+	f.Add(`{"key_ids":["m-1",7,"m-\u0032",[]]}`)
+	f.Fuzz(func(t *testing.T, body string) {
+		keyIDs, results, err := decodeKeyIDs(strings.NewReader(body))
+		validCount := 0
+		for _, result := range results {
+			if result.Err == nil {
+				validCount++
+			}
+		}
+		if validCount != len(keyIDs) || err == nil && len(results) == 0 {
+			t.Fatalf("got %d IDs, %d results of which %d are valid, and error %v", len(keyIDs), len(results), validCount, err)
+		}
+	})
+}

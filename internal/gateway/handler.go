@@ -45,6 +45,7 @@ type Signer interface {
 	GetReceipt(ctx context.Context, requestID string) (*receipt.Receipt, error)
 	CancelRequest(ctx context.Context, request client.Request) (client.CancelResult, error)
 	GetAllowances(ctx context.Context, keyID string) (client.Allowances, error)
+	CreateKeys(ctx context.Context, keyIDs []string) ([]client.KeyResult, error)
 	GetPolicy() *receipt.Policy
 }
 
@@ -72,6 +73,7 @@ var (
 	signBatchRoute  = route{"sign_batch", http.MethodPost, (*Handler).serveSignBatch}
 	payoutsRoute    = route{"payouts", http.MethodPost, (*Handler).servePayouts}
 	prepareRoute    = route{"prepare_payouts", http.MethodPost, (*Handler).servePreparation}
+	keysRoute       = route{"create_keys", http.MethodPost, (*Handler).serveKeys}
 	cancelRoute     = route{"cancel", http.MethodPost, (*Handler).serveCancel}
 	receiptRoute    = route{"get_receipt", http.MethodGet, (*Handler).serveReceipt}
 	allowancesRoute = route{"get_allowances", http.MethodGet, (*Handler).serveAllowances}
@@ -92,6 +94,8 @@ func findRoute(path string) *route {
 		return &payoutsRoute
 	case path == "/v1/payouts/prepare":
 		return &prepareRoute
+	case path == "/v1/keys":
+		return &keysRoute
 	case path == "/v1/cancel":
 		return &cancelRoute
 	case strings.HasPrefix(path, receiptsPrefix):

@@ -203,6 +203,7 @@ func TestServerGivesExactlyTheDocumentedResponses(t *testing.T) {
 		s.sendRequest(http.MethodGet, "/openapi.yaml", authorization, nil)
 	}
 	s.postBody("/v1/sign-batch", wrapBatch(strings.Repeat("{},", client.MaxBatchSize)+"{}")).requireProblem(t, 413, client.CodeTooLarge, "15000")
+	s.requestEachKeysStatus()
 	full := startServer(t, echoSigner{})
 	full.handler.memory.limit, full.seenResponses = 0, s.seenResponses
 	full.sendRequest(http.MethodGet, "/v1/policy", bearer, nil).requireProblem(t, 429, client.CodeOverloaded, "memory")

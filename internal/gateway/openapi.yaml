@@ -133,6 +133,45 @@ paths:
         "413": {$ref: "#/components/responses/TooLarge"}
         "429": {$ref: "#/components/responses/Overloaded"}
         "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/keys:
+    post:
+      operationId: createKeys
+      summary: Create up to 15,000 keys in the submitter's namespaces
+      description: >-
+        A key that exists keeps its entry, so any call is safe to repeat. An ID outside those
+        namespaces is forbidden, and a new one in a full namespace is limit_exceeded.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [key_ids]
+              properties:
+                key_ids:
+                  type: array
+                  minItems: 1
+                  maxItems: 15000
+                  items: {$ref: "#/components/schemas/KeyID"}
+      responses:
+        "200":
+          description: One result for each ID, in request order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results]
+                properties:
+                  results:
+                    type: array
+                    items: {$ref: "#/components/schemas/KeyResult"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "408": {$ref: "#/components/responses/RequestTimeout"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
   /v1/cancel:
     post:
       operationId: cancel
@@ -414,6 +453,25 @@ components:
         request_id: {$ref: "#/components/schemas/RequestID"}
         entry: {type: string, format: byte}
         proof: {type: string, description: As in a receipt.}
+    Key:
+      type: object
+      description: The proof that the key ID has this public key, for ever.
+      additionalProperties: false
+      required: [key_id, public_key, entry, proof]
+      properties:
+        key_id: {$ref: "#/components/schemas/KeyID"}
+        public_key: {type: string, format: byte, description: The 32 bytes of an Ed25519 key.}
+        entry: {type: string, format: byte, description: The log entry that activated the key.}
+        proof: {type: string, description: As in a receipt.}
+    KeyResult:
+      type: object
+      description: Exactly one of key and error.
+      additionalProperties: false
+      minProperties: 1
+      maxProperties: 1
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        error: {$ref: "#/components/schemas/Error"}
     Result:
       type: object
       description: Exactly one of receipt and error.

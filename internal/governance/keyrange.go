@@ -85,24 +85,45 @@ func CheckRangePadding(pattern string) error {
 		pattern, prefix+first, prefix+strings.Repeat("0", len(last)-len(first))+first)
 }
 
-func expandKeyRange(pattern string) ([]string, error) {
+// KeyRange is Count key IDs with consecutive numbers.
+type KeyRange struct {
+	prefix string
+	first  uint64
+	width  int
+	Count  uint64
+}
+
+// ParseKeyRange parses prefix{first..last}, of any length. It does not validate the IDs.
+func ParseKeyRange(pattern string) (KeyRange, error) {
 	match := rangeSyntax.FindStringSubmatch(pattern)
 	if match == nil {
-		return nil, fmt.Errorf("key range %q is malformed, expected a form such as key-{0..99}", pattern)
+		return KeyRange{}, fmt.Errorf("key range %q is malformed, expected a form such as key-{0..99}", pattern)
 	}
-	prefix, width := match[1], len(match[2])
 	// rangeSyntax admits only numbers that fit.
 	first, _ := strconv.ParseUint(match[2], 10, 64)
 	last, _ := strconv.ParseUint(match[3], 10, 64)
-	if last < first || formatPadded(last, width) != match[3] {
-		return nil, fmt.Errorf("key range %q has descending or differently padded bounds", pattern)
+	if last < first || formatPadded(last, len(match[2])) != match[3] {
+		return KeyRange{}, fmt.Errorf("key range %q has descending or differently padded bounds", pattern)
 	}
-	if last-first >= MaxOperationKeys {
+	return KeyRange{match[1], first, len(match[2]), last - first + 1}, nil
+}
+
+// GetKeyID returns the ID at offset from the first.
+func (r KeyRange) GetKeyID(offset uint64) string {
+	return r.prefix + formatPadded(r.first+offset, r.width)
+}
+
+func expandKeyRange(pattern string) ([]string, error) {
+	keyRange, err := ParseKeyRange(pattern)
+	if err != nil {
+		return nil, err
+	}
+	if keyRange.Count > MaxOperationKeys {
 		return nil, fmt.Errorf("key range %q names more than %d keys", pattern, MaxOperationKeys)
 	}
-	keyIDs := make([]string, last-first+1)
+	keyIDs := make([]string, keyRange.Count)
 	for i := range keyIDs {
-		keyIDs[i] = prefix + formatPadded(first+uint64(i), width)
+		keyIDs[i] = keyRange.GetKeyID(uint64(i))
 	}
 	return keyIDs, nil
 }

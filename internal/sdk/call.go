@@ -182,7 +182,7 @@ func (i *item) deliverResult(result Result) {
 // fillResults gives the requests that have no result an unknown outcome.
 func fillResults(results []Result, cause error) {
 	for i, result := range results {
-		if result.Receipt == nil && result.Err == nil {
+		if result.Receipt == nil && result.Key == nil && result.Err == nil {
 			results[i].Err = cause
 		}
 	}

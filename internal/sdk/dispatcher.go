@@ -101,7 +101,7 @@ func newDispatcher(engine *Engine) *dispatcher {
 	}
 	d.cluster.Store(new(clusterState))
 	d.admission.maxWait = engine.config.CallTimeout - signingAllowance
-	for _, kind := range []protocol.EnvelopeKind{protocol.KindRequests, protocol.KindCancellations, protocol.KindLookups, protocol.KindAllowances} {
+	for _, kind := range []protocol.EnvelopeKind{protocol.KindRequests, protocol.KindCancellations, protocol.KindLookups, protocol.KindAllowances, protocol.KindKeys} {
 		d.batchers[kind] = new(batcher)
 	}
 	return d

@@ -58,7 +58,7 @@ func (e *Engine) enterEpoch(membership *protocol.Membership, policy *receipt.Pol
 		Predecessor: predecessor,
 	})
 	next.connections = newConnections(next.coordinator, e.dispatcher, e.metrics)
-	next.keys = newKeyCache(next.connections)
+	next.keys = newKeyCache(next.connections, e.clusterID)
 	next.follower, next.ctx = epochs.NewFollower(e.ctx, e.identity, membership)
 	if previous := e.epoch.Swap(next); previous != nil {
 		close(previous.replaced)

@@ -82,16 +82,19 @@ func (l *queryLink) reserveQuery(latest *sentQuery) bool {
 
 func (l *queryLink) sendQuery(query *wire.KeyQuery) {
 	l.sentCount++
+	query.AcceptsNamespaces = true
 	l.conn.Send(&wire.ClientRequest{Body: &wire.ClientRequest_KeyQuery{KeyQuery: query}})
 }
 
-// keyCache holds the keys that three parties have confirmed. A receipt is also
-// checked against the public key in its own log entry.
+// keyCache holds the independent keys and the roots that three parties have confirmed, so
+// governance bounds its size. It holds no derived key. A receipt is also checked against the
+// public key in its own log entry.
 type keyCache struct {
 	connections *connections
 
 	mutex   sync.Mutex // guards the fields below
 	keys    map[string]*signingKey
+	roots   rootCache
 	queries map[string]*keyQuery
 	links   [protocol.PartyCount]queryLink
 	// listQueries holds the latest query for each party's list of granted keys.
@@ -102,18 +105,28 @@ type keyCache struct {
 	hintedBy  protocol.PartySet
 	// prunedAt is when the queries for keys that do not exist were last removed.
 	prunedAt time.Time
-	// changed is closed and replaced when keys grows.
+	// changed is closed and replaced when keys or roots grows.
 	changed chan struct{}
 }
 
-func newKeyCache(connections *connections) *keyCache {
-	return &keyCache{connections: connections, keys: map[string]*signingKey{}, queries: map[string]*keyQuery{}, hintedIDs: map[string]protocol.PartySet{}, changed: make(chan struct{})}
+func newKeyCache(connections *connections, clusterID protocol.Digest) *keyCache {
+	return &keyCache{
+		connections: connections, keys: map[string]*signingKey{}, roots: newRootCache(clusterID),
+		queries: map[string]*keyQuery{}, hintedIDs: map[string]protocol.PartySet{}, changed: make(chan struct{}),
+	}
 }
 
 // findKeys returns each key, or nil after asking the parties for it, and a channel
 // that is closed when more keys are known.
 func (c *keyCache) findKeys(now time.Time, keyIDs []string) ([]*signingKey, <-chan struct{}) {
 	keys := make([]*signingKey, len(keyIDs))
+	roots, changed := c.findIndependentKeys(now, keyIDs, keys)
+	deriveKeys(roots, keyIDs, keys)
+	return keys, changed
+}
+
+// findIndependentKeys fills in keys, and asks for those IDs that lie under none of the returned roots.
+func (c *keyCache) findIndependentKeys(now time.Time, keyIDs []string, keys []*signingKey) (protocol.PrefixMap[*rootKey], <-chan struct{}) {
 	var missing []string
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -126,6 +139,9 @@ func (c *keyCache) findKeys(now time.Time, keyIDs []string) ([]*signingKey, <-ch
 		if keys[i] != nil {
 			continue
 		}
+		if _, isDerived := c.roots.confirmed.FindPrefixOf([]byte(keyID)); isDerived {
+			continue
+		}
 		if c.queries[keyID] == nil {
 			c.queries[keyID] = new(keyQuery)
 		}
@@ -133,10 +149,10 @@ func (c *keyCache) findKeys(now time.Time, keyIDs []string) ([]*signingKey, <-ch
 			query.sentAt, missing = now, append(missing, keyID)
 		}
 	}
-	if len(missing) > 0 {
-		c.queryKeys(missing)
+	for part := range slices.Chunk(missing, wire.MaxQueriedKeys) {
+		c.queryKeys(part)
 	}
-	return keys, c.changed
+	return c.roots.confirmed, c.changed
 }
 
 // updateLinks returns the indexes of the links that take queries. It requires the mutex.
@@ -169,11 +185,15 @@ func (c *keyCache) queryKeys(keyIDs []string) {
 	}
 }
 
+// countKnown requires the mutex.
+func (c *keyCache) countKnown() int { return len(c.keys) + c.roots.confirmed.Count() }
+
 func (c *keyCache) addAnswers(id protocol.PartyID, list *wire.KeyList) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.links[id-1].answerCount++
-	knownCount := len(c.keys)
+	knownCount := c.countKnown()
+	c.roots.addAnswers(id, list.GetNamespaces())
 	for _, key := range list.GetKeys() {
 		if query := c.queries[key.GetKeyId()]; query != nil && len(key.GetPublicKey()) == 32 && query.answers.addAnswer(id, key) {
 			c.keys[key.KeyId] = &signingKey{frost.GroupKey{PublicKey: [32]byte(key.PublicKey), Commitments: key.Commitments}, protocol.PartySet(key.Holders)}
@@ -183,12 +203,12 @@ func (c *keyCache) addAnswers(id protocol.PartyID, list *wire.KeyList) {
 	if hints := list.GetGrantedKeyIds(); len(hints) > 0 && len(hints) <= wire.MaxQueriedKeys && !c.hintedBy.Contains(id) {
 		c.hintedBy = c.hintedBy.With(id)
 		for _, keyID := range hints {
-			if protocol.ValidateName("key_id", keyID) == nil {
+			if protocol.ValidateKeyName(keyID) == nil {
 				c.hintedIDs[keyID] = c.hintedIDs[keyID].With(id)
 			}
 		}
 	}
-	if len(c.keys) > knownCount {
+	if c.countKnown() > knownCount {
 		close(c.changed)
 		c.changed = make(chan struct{})
 	}

@@ -73,6 +73,8 @@ func (b *messageBudget) estimateResponseSize(kind protocol.EnvelopeKind) int {
 		return int(b.resultSize.Load())
 	case protocol.KindAllowances:
 		return 0
+	case protocol.KindKeys:
+		return keyResultSize
 	default:
 		return minReadSize + 2*int(b.meanSize.Load())
 	}

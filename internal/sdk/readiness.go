@@ -127,6 +127,18 @@ func (t *readinessTracker) hasActiveRules(blockVersion uint8) bool {
 	return count >= protocol.WeakQuorum
 }
 
+// lacksRules reports whether five of the parties in caughtUp, and so three honest ones, have recently named earlier rules than those of blockVersion.
+func (t *readinessTracker) lacksRules(blockVersion uint8, caughtUp protocol.PartySet, now time.Time) bool {
+	answers, answered := t.listAnswers(now)
+	count := 0
+	for _, party := range (answered & caughtUp).ListMembers() {
+		if answers[party-1].RulesVersion < uint32(blockVersion) {
+			count++
+		}
+	}
+	return count >= protocol.Quorum
+}
+
 // checkLogKey fails if three parties, and so an honest one, name a log key other than logKey.
 func (t *readinessTracker) checkLogKey(logKey ed25519.PublicKey, now time.Time) error {
 	answers, answered := t.listAnswers(now)

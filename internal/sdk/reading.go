@@ -41,10 +41,14 @@ func (l *loggedRequest) conflictsWith(request *Request) bool {
 	return request.KeyID != "" && request.KeyID != string(l.entry.KeyID) || len(request.Message) > 0 && !bytes.Equal(request.Message, l.message)
 }
 
-// readPositions resolves the positions of a lookup or cancellation that have an entry.
+// readPositions resolves the positions of a lookup, a cancellation or a creation of keys that have an entry.
 func (s *submission) readPositions(positions []uint32) {
+	resolve := s.resolveOwners
+	if s.kind == protocol.KindKeys {
+		resolve = s.resolveKeys
+	}
 	for part := range splitEvenly(positions, wire.MaxReadItems) {
-		s.workers.Go(func() { s.resolveOwners(part) })
+		s.workers.Go(func() { resolve(part) })
 	}
 }
 
@@ -191,6 +195,9 @@ func (s *submission) runReadingTask(ctx context.Context, positions []uint32, sou
 // matchOwner checks that entry i owns the request ID, and that its message, unless
 // it is absent, opens the entry's commitment.
 func (s *submission) matchOwner(v *evidence, i int) bool {
+	if s.kind == protocol.KindKeys {
+		return s.matchActivation(v, i)
+	}
 	if len(v.messages) != len(v.Entries) || string(receipt.ParseRequestID(v.Entries[i])) != s.items[v.positions[i]].RequestID {
 		return false
 	}

@@ -15,7 +15,7 @@ func TestSearchThatEndsWithItsEpochResolvesNothing(t *testing.T) {
 	sent := &envelope{engine: engine, items: waiting.envelopes[0], encoded: new(protocol.Envelope), isResolved: make([]bool, 2)}
 	ctx, endEpoch := context.WithCancel(t.Context())
 	endEpoch()
-	newSubmission(ctx, sent, &epoch{keys: newKeyCache(nil)}).resolveLogged([]loggedRequest{{position: 0}, {position: 1}})
+	newSubmission(ctx, sent, &epoch{keys: newKeyCache(nil, protocol.Digest{})}).resolveLogged([]loggedRequest{{position: 0}, {position: 1}})
 	for position, result := range waiting.results {
 		if result != (Result{}) {
 			t.Errorf("position %d has the error %v, expected no result before the next epoch", position, result.Err)

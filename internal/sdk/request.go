@@ -27,6 +27,7 @@ func (r *Request) getLoad() load {
 // leaves the outcome of the request unknown.
 type Result struct {
 	Receipt *receipt.Receipt
+	Key     *receipt.Key
 	Err     error
 }
 
@@ -52,6 +53,7 @@ type RefusalError struct {
 	Detail string
 	// LoggedRequestID is set if the log has another spelling of the request's UUID.
 	LoggedRequestID string
+	Cause           wire.Refusal_Cause
 }
 
 func (e *RefusalError) Error() string { return e.Detail }

@@ -174,7 +174,8 @@ func (s *submission) handleOutcome(id protocol.PartyID, outcome *wire.Outcome) {
 		refused[i], s.isRefused[refusal.Position] = refusal.Position, true
 	}
 	s.resolvePositions(refused, true, func(i int) Result {
-		return Result{Err: &RefusalError{outcome.Refusals[i].Code, outcome.Refusals[i].Detail, outcome.Refusals[i].LoggedRequestId}}
+		refusal := outcome.Refusals[i]
+		return Result{Err: &RefusalError{refusal.Code, refusal.Detail, refusal.LoggedRequestId, refusal.Cause}}
 	})
 	if len(refused) < len(s.items) {
 		s.head = s.epoch.heads.getHead(outcome.TreeSize, [32]byte(outcome.TreeRoot))

@@ -41,6 +41,11 @@ type state struct {
 	Proposal []byte `json:"proposal,omitempty"`
 	// IsProposalApplied is saved after the cluster confirmed Proposal.
 	IsProposalApplied bool `json:"is_proposal_applied"`
+	// NamespaceProposal is saved like Proposal. HasNamespace and DerivedKeyCount are saved after the
+	// cluster confirmed it, and that many keys.
+	NamespaceProposal []byte `json:"namespace_proposal,omitempty"`
+	HasNamespace      bool   `json:"has_namespace,omitempty"`
+	DerivedKeyCount   int    `json:"derived_key_count,omitempty"`
 }
 
 // directory is a locked network directory.

@@ -14,12 +14,15 @@ const ManifestFileName = "dev.json"
 
 // Manifest is the content of dev.json. All paths are absolute.
 type Manifest struct {
-	Origin      string          `json:"origin"`
-	PolicyFile  string          `json:"policy_file"`
-	GenesisFile string          `json:"genesis_file"`
-	KeyCount    int             `json:"key_count"`
-	Gateway     GatewayManifest `json:"gateway"`
-	Parties     []PartyManifest `json:"parties"`
+	Origin      string `json:"origin"`
+	PolicyFile  string `json:"policy_file"`
+	GenesisFile string `json:"genesis_file"`
+	KeyCount    int    `json:"key_count"`
+	// Namespace is PREFIX* of the derived keys, or empty.
+	Namespace       string          `json:"namespace,omitempty"`
+	DerivedKeyCount int             `json:"derived_key_count,omitempty"`
+	Gateway         GatewayManifest `json:"gateway"`
+	Parties         []PartyManifest `json:"parties"`
 }
 
 // GatewayManifest describes the gateway.
@@ -70,6 +73,9 @@ func (n *Network) GetManifest() *Manifest {
 			ConfigFile: n.directory.getGatewayConfigPath(), Command: n.Gateway.Command,
 			AdminURL: n.Gateway.AdminURL, LogFile: n.Gateway.LogFile,
 		},
+	}
+	if state := n.directory.state; state.HasNamespace {
+		manifest.Namespace, manifest.DerivedKeyCount = namespaceName, state.DerivedKeyCount
 	}
 	for _, party := range n.parties {
 		described := PartyManifest{

@@ -125,6 +125,11 @@ func (n *Network) startCluster(ctx context.Context) (err error) {
 	if err := n.waitUntilSigning(ctx); err != nil {
 		return err
 	}
+	if count := n.options.DerivedKeyCount; count != nil {
+		if err := n.CreateDerivedKeys(ctx, *count); err != nil {
+			return fmt.Errorf("create the derived keys: %w", errors.Join(err, context.Cause(ctx)))
+		}
+	}
 	return n.writeManifest()
 }
 
@@ -197,23 +202,29 @@ func (n *Network) createKeys(ctx context.Context) error {
 		return nil
 	}
 	n.options.Logger.Info("generating keys", "key_count", state.KeyCount)
-	if state.Proposal == nil {
-		submitterKey, err := config.LoadPublicKey(setup.GetPublicKeyPath(n.directory.getPath(gatewayDirectory), config.RoleSubmitter))
+	submitterKey, err := config.LoadPublicKey(setup.GetPublicKeyPath(n.directory.getPath(gatewayDirectory), config.RoleSubmitter))
+	if err != nil {
+		return err
+	}
+	keys := []string{fmt.Sprintf("key-{0..%d}", state.KeyCount-1)}
+	return n.submitOnce(ctx, &state.Proposal, &state.IsProposalApplied,
+		governance.CreateKeys(keys), governance.AddSubmitter(SubmitterID, submitterKey), governance.GrantKeys(SubmitterID, keys))
+}
+
+// submitOnce submits the proposal in saved, which it first builds of operations if that is nil.
+// saved and isApplied are fields of the directory's state.
+func (n *Network) submitOnce(ctx context.Context, saved *[]byte, isApplied *bool, operations ...governance.Operation) error {
+	if *saved == nil {
+		proposal, err := governance.NewProposal(n.Genesis, time.Now().Add(governance.MaxProposalLifetime-time.Hour), operations...)
 		if err != nil {
 			return err
 		}
-		keys := []string{fmt.Sprintf("key-{0..%d}", state.KeyCount-1)}
-		proposal, err := governance.NewProposal(n.Genesis, time.Now().Add(governance.MaxProposalLifetime-time.Hour),
-			governance.CreateKeys(keys), governance.AddSubmitter(SubmitterID, submitterKey), governance.GrantKeys(SubmitterID, keys))
-		if err != nil {
-			return err
-		}
-		state.Proposal = proposal.Bytes
+		*saved = proposal.Bytes
 		if err := n.directory.saveState(); err != nil {
 			return err
 		}
 	}
-	proposal, err := governance.ParseProposal(state.Proposal)
+	proposal, err := governance.ParseProposal(*saved)
 	if err != nil {
 		return err
 	}
@@ -224,7 +235,7 @@ func (n *Network) createKeys(ctx context.Context) error {
 	if err := submit.Submit(ctx, n.Genesis, proposal, approvals); err != nil {
 		return err
 	}
-	state.IsProposalApplied = true
+	*isApplied = true
 	return n.directory.saveState()
 }
 

@@ -27,14 +27,19 @@ const (
 // SubmitterID is the submitter of the network's gateway. It may use every key.
 const SubmitterID = "gateway"
 
-// NamespacePrefix starts the IDs of the network's derived keys.
-const NamespacePrefix = "merchant-"
+// The namespace of the network's derived keys.
+const (
+	NamespacePrefix  = "merchant-"
+	NamespaceMaxKeys = 20_000_000
+)
 
 // Options configure Start. Only Directory is required.
 type Options struct {
 	Directory string
 	// KeyCount is the number of payout keys in a new directory.
 	KeyCount int
+	// DerivedKeyCount, unless nil, creates the namespace and that many keys in it, in any directory.
+	DerivedKeyCount *int
 	// BasePort is the first of PortCount ports. The default is the directory's
 	// previous value, or else DefaultBasePort.
 	BasePort int
@@ -96,6 +101,8 @@ func (o *Options) normalizeFields() (err error) {
 		return errors.New("directory is required")
 	case o.KeyCount < 0 || o.KeyCount > governance.MaxOperationKeys:
 		return fmt.Errorf("key count is %d, expected 1 to %d", o.KeyCount, governance.MaxOperationKeys)
+	case o.DerivedKeyCount != nil && (*o.DerivedKeyCount < 0 || *o.DerivedKeyCount > NamespaceMaxKeys):
+		return fmt.Errorf("derived key count is %d, expected 0 to %d", *o.DerivedKeyCount, NamespaceMaxKeys)
 	case o.BasePort < 0 || o.BasePort > math.MaxUint16+1-PortCount:
 		return fmt.Errorf("base port is %d, expected 1 to %d", o.BasePort, math.MaxUint16+1-PortCount)
 	case o.SignerCount < 1 || o.SignerCount > MaxSignerCount:

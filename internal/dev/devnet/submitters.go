@@ -34,6 +34,9 @@ func (m *Manifest) AddSubmitters(ctx context.Context, count int) (submitters []S
 		submitters = append(submitters, Submitter{fmt.Sprintf("%s-%d", prefix, index), key})
 	}
 	keys := []string{fmt.Sprintf("key-{0..%d}", m.KeyCount-1)}
+	if m.Namespace != "" {
+		keys = append(keys, m.Namespace)
+	}
 	for part := range slices.Chunk(submitters, maxSubmittersPerProposal) {
 		var operations []governance.Operation
 		for _, added := range part {

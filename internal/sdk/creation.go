@@ -1,0 +1,109 @@
+package sdk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/purlane/custody/internal/network/health"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/platform/wait"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
+)
+
+// keyResultSize is charged for an activation entry and its part of a multiproof.
+const keyResultSize = 256
+
+var errRulesNotActive = &RefusalError{
+	Code:   wire.Refusal_CODE_FORBIDDEN,
+	Detail: fmt.Sprintf("the cluster has no namespace, because its operators have not activated the rules of block version %d", protocol.BlockVersion5),
+}
+
+// CreateKeys is RunCall for the activation of derived keys. A result has Key in place of Receipt.
+// Within the timeout of one call, it repeats the requests whose namespace still lacks its root.
+func (e *Engine) CreateKeys(ctx context.Context, keyIDs []string) ([]Result, error) {
+	deadline := time.Now().Add(e.config.CallTimeout)
+	ctx, cancel := context.WithDeadlineCause(ctx, deadline, fmt.Errorf("no verified answer within %s", e.config.CallTimeout))
+	defer cancel()
+	results := make([]Result, len(keyIDs))
+	if isActive, err := e.waitForRules(ctx); err != nil {
+		return nil, err
+	} else if !isActive {
+		fillResults(results, errRulesNotActive)
+		return results, nil
+	}
+	open := make([]int, len(keyIDs))
+	for position := range open {
+		open[position] = position
+	}
+	for isFirst := true; len(open) > 0; isFirst = false {
+		requests := make([]Request, len(open))
+		for i, position := range open {
+			// RequestID is not sent. It puts equal IDs into one envelope, and spreads the others.
+			requests[i] = Request{RequestID: keyIDs[position], KeyID: keyIDs[position]}
+		}
+		answers, err := e.RunCall(ctx, protocol.KindKeys, requests)
+		if err != nil && isFirst {
+			return nil, err
+		}
+		if open = recordKeyResults(results, open, answers); len(open) > 0 && wait.SleepFor(ctx, health.RetryInterval) != nil {
+			break
+		}
+	}
+	return results, nil
+}
+
+// recordKeyResults stores answers[i] at positions[i], and returns the positions that wait for a root.
+func recordKeyResults(results []Result, positions []int, answers []Result) (pending []int) {
+	for i, answer := range answers {
+		if refusal, isRefusal := errors.AsType[*RefusalError](answer.Err); isRefusal && refusal.Cause == wire.Refusal_CAUSE_ROOT_PENDING {
+			// Unlike the refusal's code, an ordinary error tells the caller to retry.
+			answer.Err, pending = errors.New(refusal.Detail), append(pending, positions[i])
+		}
+		results[positions[i]] = answer
+	}
+	return pending
+}
+
+// waitForRules returns whether the parties have namespaces. One without them would drop the envelope unanswered.
+func (e *Engine) waitForRules(ctx context.Context) (isActive bool, err error) {
+	for !e.readiness.hasActiveRules(protocol.BlockVersion5) {
+		if e.readiness.lacksRules(protocol.BlockVersion5, e.epoch.Load().connections.getResponsive(), time.Now()) {
+			return false, nil
+		}
+		if e.ctx.Err() != nil {
+			return false, context.Cause(e.ctx)
+		}
+		if wait.SleepFor(ctx, busyPingInterval) != nil {
+			return false, &ContextError{errors.Join(context.Cause(ctx), e.findOutageCause())}
+		}
+	}
+	return true, nil
+}
+
+// resolveKeys reads the activation entries of positions from one party.
+func (s *submission) resolveKeys(positions []uint32) {
+	proven, _ := s.runReadingTask(s.ctx, positions, protocol.AllParties)
+	if proven == nil {
+		return
+	}
+	note := s.waitForNote(proven.head)
+	if note == nil {
+		return
+	}
+	keys := make([]receipt.Key, len(positions))
+	for i, position := range positions {
+		activation, _ := receipt.ParseActivationEntry(proven.Entries[i]) // matchActivation has parsed it.
+		keys[i] = receipt.Key{KeyID: s.items[position].KeyID, PublicKey: activation.PublicKey[:], Entry: proven.Entries[i], Proof: proven.getProof(i)}
+		keys[i].Proof.Checkpoint = note
+	}
+	s.resolvePositions(positions, true, func(i int) Result { return Result{Key: &keys[i]} })
+}
+
+// matchActivation checks that entry i activates the key. The log has only one such entry.
+func (s *submission) matchActivation(v *evidence, i int) bool {
+	activation, err := receipt.ParseActivationEntry(v.Entries[i])
+	return err == nil && string(activation.KeyID) == s.items[v.positions[i]].KeyID
+}
