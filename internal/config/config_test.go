@@ -84,7 +84,7 @@ func TestLoadReplicaNamesWrongField(t *testing.T) {
 		{"data_directory", "data_dir", `line 5: unknown field "data_dir"`},
 		{`data_directory = "data"`, "", "data_directory is required"},
 		{`"data"`, "5", `line 5: field "data_directory"`},
-		{"data_directory", "filter_memory_mib = 8\ndata_directory", "filter_memory_mib is 8, expected at least 64"},
+		{"data_directory", "filter_memory_mib = 1\ndata_directory", "filter_memory_mib is 1, expected at least 2"},
 		{"version = 1", "version = 2", "version is 2, expected 1"},
 		{`":9000"`, `"9000"`, `listen_address is "9000"`},
 		{":9001", ":99999", `public_listen_address has port "99999"`},

@@ -35,8 +35,8 @@ type ReplicaFile struct {
 	PartyAddresses  PartyAddresses `toml:"party_addresses,omitempty"`
 }
 
-// minFilterMemoryMiB holds the filters of the newest entries, which no merge can replace, twice.
-const minFilterMemoryMiB = 64
+// minFilterMemoryMiB holds the filters of several flushes of the index.
+const minFilterMemoryMiB = 2
 
 // defaultPublicMbit leaves most of a 100 Mbit/s uplink to signing.
 const defaultPublicMbit = 20

@@ -25,6 +25,11 @@ func DisableReadahead(file *os.File) error {
 	return controlFile(file, "fadvise", func(descriptor int) error { return unix.Fadvise(descriptor, 0, 0, unix.FADV_RANDOM) })
 }
 
+// Prefetch starts to read length bytes of file from offset into the page cache, and does not wait for them.
+func Prefetch(file *os.File, offset, length int64) error {
+	return controlFile(file, "fadvise", func(descriptor int) error { return unix.Fadvise(descriptor, offset, length, unix.FADV_WILLNEED) })
+}
+
 func controlFile(file *os.File, operation string, call func(descriptor int) error) error {
 	connection, err := file.SyscallConn()
 	if err != nil {

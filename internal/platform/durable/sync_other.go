@@ -11,3 +11,6 @@ func DropCache(*os.File, int64) error { return nil }
 
 // DisableReadahead does nothing on this system.
 func DisableReadahead(*os.File) error { return nil }
+
+// Prefetch does nothing on this system.
+func Prefetch(*os.File, int64, int64) error { return nil }

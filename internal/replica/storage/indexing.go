@@ -277,6 +277,9 @@ func (x *requestIndex) verifyMainIndex() error {
 func (x *requestIndex) extendMainIndex(size uint64, insert func(pairs []idindex.Pair, end uint64) error) error {
 	for begin := x.ids.GetEnd(); begin < size; begin = x.ids.GetEnd() {
 		end := min(begin+entriesPerBackfillStep, size)
+		if err := x.ids.WaitForMergeBacklog(x.ctx); err != nil {
+			return err
+		}
 		if err := x.log.syncEntries(begin, end); err != nil {
 			return err
 		}

@@ -8,7 +8,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/storage/idindex"
@@ -144,6 +143,14 @@ func (x *requestIndex) getFrozenHead() idindex.TreeHead {
 
 // catchUpMainIndex ends with the switch. Each pass covers the entries that were appended during the previous one.
 func (x *requestIndex) catchUpMainIndex() error {
+	x.ids.RecordTreeHead(x.getFrozenHead())
+	if err := x.extendMainIndex(x.getLiveIndex().GetBegin(), x.ids.Insert); err != nil {
+		return err
+	}
+	// The backfill outruns the merges, and each search would read all the runs that they have yet to combine.
+	if err := x.ids.WaitForFastSearches(x.ctx); err != nil {
+		return err
+	}
 	for {
 		x.ids.RecordTreeHead(x.getFrozenHead())
 		if err := x.extendMainIndex(x.log.GetSize(), x.insertCheckedPairs); err != nil {
@@ -185,15 +192,8 @@ func (x *requestIndex) switchToMainIndex() (isSwitched bool, err error) {
 // insertCheckedPairs stops the store if an entry that it has logged as a joiner repeats the index
 // key of one below the snapshot. Three peers have then given a false answer.
 func (x *requestIndex) insertCheckedPairs(pairs []idindex.Pair, end uint64) error {
-	prefixSize := x.getLiveIndex().GetBegin()
-	if first := slices.IndexFunc(pairs, func(pair idindex.Pair) bool { return pair.Index >= prefixSize }); first >= 0 {
-		if err := x.ids.Insert(pairs[:first], prefixSize); err != nil {
-			return err
-		}
-		pairs = pairs[first:]
-		if err := x.checkKeysAreNew(pairs); err != nil {
-			return err
-		}
+	if err := x.checkKeysAreNew(pairs); err != nil {
+		return err
 	}
 	return x.ids.Insert(pairs, end)
 }

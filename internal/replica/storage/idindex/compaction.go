@@ -22,7 +22,7 @@ func (x *Index) flushMemtables() {
 		}
 		table := x.frozen[0]
 		x.mutex.Unlock()
-		created, err := x.writeRun(runInfo{PairCount: uint64(table.count), Begin: table.begin, End: table.end}, sortPairs(table.listPairs()))
+		created, err := x.writeRun(runInfo{PairCount: uint64(table.count), Begin: table.begin, End: table.end}, sortPairs(table.listPairs()), skipThrottling)
 		if err == nil {
 			err = x.installRuns([]*run{created}, nil)
 		}
@@ -79,6 +79,11 @@ func (x *Index) installRuns(created, sources []*run) error {
 func (x *Index) startMerges() {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
+	x.startDueMerges()
+}
+
+// startDueMerges is startMerges for a caller that holds mutex.
+func (x *Index) startDueMerges() {
 	for within := allFingerprints; within <= partitionCount && x.err == nil; {
 		sources := x.selectMerge(within)
 		if sources == nil || within != allFingerprints && slices.ContainsFunc(x.runs, func(r *run) bool { return r.isMerging && isPartitioned(r) }) {
@@ -124,7 +129,7 @@ func (x *Index) selectMerge(within partition) (sources []*run) {
 			end, newerCount = i, 0
 			continue
 		}
-		isDue := isOverfull || newerCount >= candidate.PairCount || within != allFingerprints && 4*newerCount >= candidate.PairCount
+		isDue := isOverfull || x.needsSplit(within, candidate.PairCount) || newerCount >= candidate.PairCount || within != allFingerprints && 4*newerCount >= candidate.PairCount
 		newerCount += candidate.PairCount
 		// Runs are split in order, so that those of each partition stay contiguous.
 		if isDue && end-i > 1 && (i == 0 || !x.needsSplit(within, newerCount)) {
@@ -138,9 +143,16 @@ func (x *Index) selectMerge(within partition) (sources []*run) {
 // base, may lack a filter, and all other runs must have one. Once those need 7/8 of FilterBytes, it returns
 // the partition in which they are largest, and otherwise allFingerprints. The caller holds mutex.
 func (x *Index) selectOverfullPartition() (selected partition) {
+	filterSizes, totalSize := x.sumRequiredFilters()
+	if totalSize <= x.filterBytes.Load()/8*7 {
+		return allFingerprints
+	}
+	return partition(1 + slices.Index(filterSizes[1:], slices.Max(filterSizes[1:])))
+}
+
+// sumRequiredFilters returns the bytes of the filters of all runs but the bases. The caller holds mutex.
+func (x *Index) sumRequiredFilters() (filterSizes [partitionCount + 1]uint64, totalSize uint64) {
 	var hasBase [partitionCount + 1]bool
-	var filterSizes [partitionCount + 1]uint64
-	var totalSize uint64
 	for _, listed := range x.runs {
 		if hasBase[listed.Partition] || !isPartitioned(listed) {
 			filterSizes[listed.Partition] += listed.estimateFilterSize()
@@ -148,14 +160,13 @@ func (x *Index) selectOverfullPartition() (selected partition) {
 		}
 		hasBase[listed.Partition] = true
 	}
-	if totalSize <= x.filterBytes.Load()/8*7 {
-		return allFingerprints
-	}
-	return partition(1 + slices.Index(filterSizes[1:], slices.Max(filterSizes[1:])))
+	return filterSizes, totalSize
 }
 
+// needsSplit keeps the filters of the runs of all fingerprints, which have up to twice the
+// pairs of the largest, within half of FilterBytes. Each of them would cost every search a read.
 func (x *Index) needsSplit(within partition, pairCount uint64) bool {
-	return within == allFingerprints && pairCount > x.limits.UnpartitionedRunPairs
+	return within == allFingerprints && pairCount > min(x.limits.UnpartitionedRunPairs, x.filterBytes.Load()/5)
 }
 
 // mergeRuns writes the pairs of sources to one run or, if they exceed
@@ -175,7 +186,7 @@ func (x *Index) mergeRuns(sources, replaced []*run) error {
 	}
 	var created []*run
 	for ; info.Partition <= lastPartition; info.Partition++ {
-		next, err := x.writeRun(info, reader)
+		next, err := x.writeRun(info, reader, x.selectThrottle(sources[0].Partition))
 		if err != nil {
 			return errors.Join(err, removeRuns(created...))
 		}

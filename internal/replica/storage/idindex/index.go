@@ -35,10 +35,12 @@ var ErrStopped = errors.New("the request ID index has stopped")
 type Limits struct {
 	// MemtablePairs is the number of pairs after which a memtable is flushed.
 	MemtablePairs int
-	// UnpartitionedRunPairs is the size of the largest run of all fingerprints.
+	// UnpartitionedRunPairs is the size of the largest run of all fingerprints, unless FilterBytes requires less.
 	UnpartitionedRunPairs uint64
 	// FilterBytes is the memory for filters. A merge exceeds it by up to a sixteenth for a moment.
 	FilterBytes uint64
+	// MergeBytesPerSecond paces the merges of partitions while they are not behind. 0 is no limit.
+	MergeBytesPerSecond int
 }
 
 // GetDefaultLimits gives memtables of 4 MiB, and the filters up to half of the
@@ -46,7 +48,7 @@ type Limits struct {
 func GetDefaultLimits() Limits {
 	// An error leaves 0, with which searches use no filter.
 	memoryBytes, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
-	return Limits{MemtablePairs: 1 << 17, UnpartitionedRunPairs: 12 << 20, FilterBytes: memoryBytes / 2}
+	return Limits{MemtablePairs: 1 << 17, UnpartitionedRunPairs: 12 << 20, FilterBytes: memoryBytes / 2, MergeBytesPerSecond: 100e6}
 }
 
 // Pair maps a fingerprint to a log index. Both are below 2^48.

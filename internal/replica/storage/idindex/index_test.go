@@ -30,19 +30,7 @@ func flushIndex(t testing.TB, index *Index) {
 	assert.RequireNoError(t, errors.Join(index.Freeze(), index.WaitDurable(index.GetEnd())))
 }
 
-// waitForMerges returns once no merge is running or due.
-func waitForMerges(index *Index) {
-	index.mutex.Lock()
-	defer index.mutex.Unlock()
-	for within := allFingerprints; within <= partitionCount && index.err == nil; {
-		if slices.ContainsFunc(index.runs, func(r *run) bool { return r.isMerging }) || index.selectMerge(within) != nil {
-			index.changed.Wait()
-			within = allFingerprints
-		} else {
-			within++
-		}
-	}
-}
+func waitForMerges(index *Index) { _ = index.waitForMerges(index.ctx, 0) }
 
 func TestSearchMatchesMap(t *testing.T) {
 	t.Parallel()

@@ -134,7 +134,7 @@ func (x *Index) rebuildRun(damaged *run, scan Scanner) (err error) {
 		}
 		info := damaged.runInfo
 		info.PairCount = uint64(len(buffer))
-		created, err := x.writeRun(info, sortPairs(buffer))
+		created, err := x.writeRun(info, sortPairs(buffer), skipThrottling)
 		x.checkWrite(err)
 		if err == nil {
 			sorted, buffer = append(sorted, created), buffer[:0]

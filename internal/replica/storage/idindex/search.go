@@ -7,16 +7,12 @@ import (
 	"slices"
 	"sort"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/purlane/custody/internal/platform/durable"
 )
 
-// The reads of a search are split among goroutines, so that the device serves them in parallel.
-const (
-	lookupsPerWorker = 4
-	maxSearchWorkers = 16
-)
+// prefetchCount is the number of pages that a search requests from the device before it reads the first.
+// A goroutine for each blocking read took four times the CPU time; see journal/cold-index-reads.md.
+const prefetchCount = 256
 
 // SearchRuns searches the pairs that are on disk, and returns their end.
 func (x *Index) SearchRuns(fingerprints []uint64) ([]Candidate, uint64, error) {
@@ -78,31 +74,20 @@ func listLookups(runs []*run, fingerprints []uint64) (lookups []lookup) {
 	return lookups
 }
 
-func (x *Index) readCandidates(lookups []lookup) ([]Candidate, error) {
-	workerCount := min(len(lookups)/lookupsPerWorker, maxSearchWorkers)
-	if workerCount < 2 {
-		return x.runLookups(lookups)
-	}
-	results := make([][]Candidate, workerCount)
-	var workers errgroup.Group
-	for i := range results {
-		workers.Go(func() (err error) {
-			results[i], err = x.runLookups(lookups[i*len(lookups)/workerCount : (i+1)*len(lookups)/workerCount])
-			return err
-		})
-	}
-	err := workers.Wait()
-	return slices.Concat(results...), err
-}
-
-func (x *Index) runLookups(lookups []lookup) (candidates []Candidate, err error) {
+func (x *Index) readCandidates(lookups []lookup) (candidates []Candidate, err error) {
 	if len(lookups) == 0 {
 		return nil, nil
 	}
 	page := make([]byte, pageSize)
-	for _, next := range lookups {
-		if candidates, err = x.appendCandidates(candidates, next, page); err != nil {
-			return nil, next.source.checkRead(err)
+	for batch := range slices.Chunk(lookups, prefetchCount) {
+		// The first read needs no prefetch, and a failed prefetch only makes a read slower.
+		for _, next := range batch[1:] {
+			_ = durable.Prefetch(next.source.file, next.source.getPageOffset(next.source.getHomePage(next.fingerprint)), pageSize)
+		}
+		for _, next := range batch {
+			if candidates, err = x.appendCandidates(candidates, next, page); err != nil {
+				return nil, next.source.checkRead(err)
+			}
 		}
 	}
 	return candidates, nil

@@ -24,7 +24,8 @@ type runWriter struct {
 	page      [pageSize]byte
 	slotCount int
 	// parity is that of the current batch.
-	parity [paritySize]byte
+	parity   [paritySize]byte
+	throttle func(byteCount int) error
 }
 
 // pairSource returns pairs in order of fingerprint.
@@ -50,9 +51,9 @@ func (s *sortedPairs) takePair(within partition) (pair Pair, found bool, err err
 }
 
 // writeRun creates a durable run from the next pairs of source that are in
-// info.Partition. info.PairCount is an estimate of their number.
-func (x *Index) writeRun(info runInfo, source pairSource) (*run, error) {
-	w := new(runWriter)
+// info.Partition. info.PairCount is an estimate of their number. It calls throttle after each sync.
+func (x *Index) writeRun(info runInfo, source pairSource, throttle func(byteCount int) error) (*run, error) {
+	w := &runWriter{throttle: throttle}
 	w.runInfo = runInfo{Number: x.nextRunNumber.Add(1) - 1, HomePageCount: info.PairCount/pairsPerHome + 1, Begin: info.Begin, End: info.End, Partition: info.Partition}
 	w.Salt = x.hashIdentity(w.Number, w.HomePageCount, w.Begin, w.End, uint64(w.Partition)) | 1
 	err := durable.CreateDirectory(x.directory) // An operator may have deleted it.
@@ -119,7 +120,7 @@ func (w *runWriter) finishPage() error {
 	clear(w.parity[:])
 	w.buffer = w.buffer[:0]
 	if err == nil && w.PageCount%pagesPerSync == 0 {
-		err = durable.SyncData(w.file)
+		err = errors.Join(durable.SyncData(w.file), w.throttle(pagesPerSync*pageSize))
 	}
 	return err
 }
