@@ -27,6 +27,8 @@ const (
 	maxUnhashedBlocks = 16
 	// maxUncommittedBlocks bounds the applied blocks that wait for an fsync.
 	maxUncommittedBlocks = 256
+	// maxUnrecordedBlocks bounds the applied blocks that wait for their resolution record.
+	maxUnrecordedBlocks = 16
 )
 
 // TreeHead is the log at the end of the block at Height.
@@ -51,6 +53,15 @@ func (b *AppliedBlock) hashEntries(store *storage.Store) (err error) {
 		return fmt.Errorf("hash the entries of block %d: %w", b.Block.Height, err)
 	}
 	return nil
+}
+
+// saveResolutions writes the block's resolution record.
+func (b *AppliedBlock) saveResolutions(machine *state.Machine, store *storage.Store) error {
+	probes := make([]*storage.Probe, len(b.Envelopes))
+	for position, prepared := range b.Envelopes {
+		probes[position] = machine.GetProbe(prepared)
+	}
+	return store.SaveResolutions(b.Block, probes)
 }
 
 // Config holds the dependencies of a Chain. Each callback is called in block
@@ -161,12 +172,14 @@ func (c *Chain) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	unbind := c.config.Store.BindRepairWaits(ctx)
 	defer unbind()
-	hashingEnded := make(chan struct{})
+	hashingEnded, unrecorded := make(chan struct{}), make(chan AppliedBlock, maxUnrecordedBlocks)
 	group.Go(func() error { return c.sequenceBlocks(ctx, hashingEnded) })
 	group.Go(func() error {
 		defer close(hashingEnded)
-		return c.hashBlocks(ctx)
+		defer close(unrecorded)
+		return c.hashBlocks(ctx, unrecorded)
 	})
+	group.Go(func() error { return c.recordBlocks(unrecorded) })
 	group.Go(func() error { return c.commitBlocks(ctx) })
 	return group.Wait()
 }
@@ -246,7 +259,7 @@ func (c *Chain) sequenceBlock(next completeBlock) (sequencedBlock, error) {
 
 // hashBlocks completes every sequenced block, even after ctx has ended, because the
 // next epoch's chain continues from the machine's state.
-func (c *Chain) hashBlocks(ctx context.Context) error {
+func (c *Chain) hashBlocks(ctx context.Context, unrecorded chan<- AppliedBlock) error {
 	for next := range c.sequenced {
 		if err := next.hashEntries(c.config.Store); err != nil {
 			return err
@@ -262,8 +275,21 @@ func (c *Chain) hashBlocks(ctx context.Context) error {
 		case c.applied <- uncommittedBlock{next.Block, next.Head.Size}:
 		case <-ctx.Done():
 		}
+		if len(next.Envelopes) > 0 {
+			unrecorded <- next.AppliedBlock
+		}
 	}
 	return nil
+}
+
+// recordBlocks writes the resolution records, for which no receipt waits. It drains unrecorded even after a failure.
+func (c *Chain) recordBlocks(unrecorded <-chan AppliedBlock) (err error) {
+	for next := range unrecorded {
+		if err == nil {
+			err = next.saveResolutions(c.config.Machine, c.config.Store)
+		}
+	}
+	return err
 }
 
 // commitBlocks makes the stored blocks durable, with one fsync for all that are

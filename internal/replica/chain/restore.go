@@ -13,9 +13,13 @@ import (
 	"github.com/purlane/custody/internal/replica/storage"
 )
 
-// maxLoadingBlocks is the number of blocks that a replay prepares ahead, so that the
-// disk reads of their request IDs overlap.
-const maxLoadingBlocks = 8
+const (
+	// maxLoadingBlocks is the number of blocks that a replay prepares ahead, so that the
+	// disk reads of their request IDs overlap.
+	maxLoadingBlocks = 8
+	// maxResolvingEnvelopes of each such block may wait for peers, which take 64 requests at a time.
+	maxResolvingEnvelopes = 6
+)
 
 // RestoreMachine loads the last snapshot and replays the blocks above it, each of
 // which it passes to onApplied. It returns the last block, which is the zero Block
@@ -51,6 +55,7 @@ func ReplayBlocks(machine *state.Machine, store *storage.Store, appliedHeight ui
 		}
 		if err = next.hashEntries(store); err == nil {
 			onApplied(next)
+			err = next.saveResolutions(machine, store)
 		}
 	}
 	if err := errors.Join(err, sequencer.Wait()); err != nil {
@@ -94,6 +99,7 @@ func loadBlock(machine *state.Machine, store *storage.Store, height uint64) load
 		return loadedBlock{err: err}
 	}
 	envelopes := make([]*state.Prepared, len(encoded))
+	resolutions := store.ReadResolutions(finalized.Block)
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for position, data := range encoded {
@@ -105,13 +111,27 @@ func loadBlock(machine *state.Machine, store *storage.Store, height uint64) load
 			if envelope.Kind == protocol.KindGovernance {
 				envelopes[position] = &state.Prepared{Envelope: envelope}
 			} else {
-				envelopes[position] = machine.Prepare(envelope)
+				envelopes[position] = machine.PrepareWith(envelope, store.NewRecordedProber(resolutions[envelope.Digest]))
 			}
 			return nil
 		})
 	}
-	err = group.Wait()
-	return loadedBlock{finalized.Block, envelopes, err}
+	if err := group.Wait(); err != nil {
+		return loadedBlock{err: err}
+	}
+	return loadedBlock{finalized.Block, envelopes, resolveEnvelopes(machine, store, height, envelopes)}
+}
+
+// resolveEnvelopes waits for the peers or the archive if this party's disk lacks what the envelopes of a stored block need.
+func resolveEnvelopes(machine *state.Machine, store *storage.Store, height uint64, envelopes []*state.Prepared) error {
+	var group errgroup.Group
+	group.SetLimit(maxResolvingEnvelopes)
+	for _, prepared := range envelopes {
+		if probe := machine.GetProbe(prepared); probe != nil {
+			group.Go(func() error { return store.ResolveStored(probe, prepared.Envelope, height) })
+		}
+	}
+	return group.Wait()
 }
 
 // replayBlock returns a block without the root in its Head.

@@ -63,7 +63,7 @@ func (e *Epoch) serveTransfer(conn *transport.Conn, peer protocol.PartyID) {
 		e.config.Heartbeats.WaitUntilOutdated(conn.Context(), peer)
 		conn.Close()
 	})
-	e.config.Transfer.Serve(conn, peer, e.config.Store)
+	e.config.Transfer.ServeMember(conn, peer, e.config.Store, e.ordering.GetMatchSource())
 }
 
 // waitUntilCaughtUp spares the peer a redial if the replica is about to catch up.

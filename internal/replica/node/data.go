@@ -62,7 +62,7 @@ func (n *node) openData() error {
 	metrics := newMetricsScope(n.registry)
 	isForeignState := func(snapshot []byte) bool { return state.IsForeignSnapshot(n.configuration.Membership, snapshot) }
 	store, err := storage.OpenWithPeers(ctx, storage.GetDirectory(directory), storage.Options{
-		Owner: storage.NewOwner(n.configuration.Membership, n.configuration.Party), Peers: n.transfer, IsForeignState: isForeignState,
+		Owner: storage.NewOwner(n.configuration.Membership, n.configuration.Party), Peers: n.transfer, FetchAnswer: n.transfer.FetchAnswer, IsForeignState: isForeignState,
 		FilterBytes: n.configuration.FilterBytes, Logger: n.logger, Metrics: metrics,
 	})
 	if err != nil {

@@ -90,10 +90,11 @@ func (h *Host) fetchRange(ctx context.Context, locations []protocol.EnvelopeLoca
 	for i, envelope := range envelopes {
 		fetched[i] = h.config.Machine.Prepare(envelope)
 	}
+	inspected := inspectAll(fetched, h.resolver)
 	h.postEvent(func(time.Time) {
-		for _, prepared := range fetched {
-			if h.loop.pool.AddFetched(prepared.Envelope) {
-				h.loop.keepPrepared(prepared)
+		for _, next := range inspected {
+			if h.loop.pool.AddFetched(next.Envelope, next.resolution) {
+				h.loop.keepEnvelope(next)
 			}
 		}
 		h.loop.pool.ReturnRange(locations[len(fetched):])

@@ -13,6 +13,7 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/ordering/consensus"
 	"github.com/purlane/custody/internal/replica/ordering/spool"
+	"github.com/purlane/custody/internal/replica/resolver"
 	"github.com/purlane/custody/internal/replica/state"
 )
 
@@ -73,30 +74,37 @@ func (f *Files) OpenSpool(durableTimeMS uint64) (err error) {
 }
 
 // restoreEnvelopes gives the spooled envelopes to loop.
-func (f *Files) restoreEnvelopes(loop *loopState, machine *state.Machine) error {
+func (f *Files) restoreEnvelopes(loop *loopState, machine *state.Machine, source *resolver.Resolver) error {
 	if f.lastCore != nil {
-		return f.inheritEnvelopes(loop)
+		return f.inheritEnvelopes(loop, source)
 	}
 	if err := f.OpenSpool(loop.durableTimeMS); err != nil {
 		return err
 	}
 	return f.spool.RestoreEnvelopes(loop.pool.CanRestore, func(envelope *protocol.Envelope) {
-		if loop.pool.Restore(envelope) {
-			loop.keepPrepared(machine.Prepare(envelope))
-		}
+		loop.restoreEnvelope(machine.Prepare(envelope), source)
 	})
+}
+
+// restoreEnvelope reports whether the mempool has taken the envelope.
+func (l *loopState) restoreEnvelope(prepared *state.Prepared, source *resolver.Resolver) bool {
+	resolution, _ := source.Inspect(prepared)
+	isRestored := l.pool.Restore(prepared.Envelope, resolution)
+	if isRestored {
+		l.keepEnvelope(inspectedEnvelope{prepared, resolution})
+	}
+	return isRestored
 }
 
 // inheritEnvelopes takes the envelopes from memory, since the spool's files also hold
 // all that were applied recently. It writes them again, as some may not be durable.
-func (f *Files) inheritEnvelopes(loop *loopState) error {
+func (f *Files) inheritEnvelopes(loop *loopState, source *resolver.Resolver) error {
 	byExpiry := slices.SortedFunc(maps.Values(f.unapplied), func(a, b *state.Prepared) int {
 		return cmp.Compare(a.Envelope.NotAfterMS, b.Envelope.NotAfterMS)
 	})
 	var envelopes []*protocol.Envelope
 	for _, prepared := range byExpiry {
-		if loop.pool.Restore(prepared.Envelope) {
-			loop.keepPrepared(prepared)
+		if loop.restoreEnvelope(prepared, source) {
 			envelopes = append(envelopes, prepared.Envelope)
 		}
 	}

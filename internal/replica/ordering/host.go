@@ -21,6 +21,7 @@ import (
 	"github.com/purlane/custody/internal/replica/ordering/consensus"
 	"github.com/purlane/custody/internal/replica/ordering/mempool"
 	"github.com/purlane/custody/internal/replica/ordering/spool"
+	"github.com/purlane/custody/internal/replica/resolver"
 	"github.com/purlane/custody/internal/replica/state"
 	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/internal/replica/transfer"
@@ -62,10 +63,11 @@ type Config struct {
 // Host is safe for concurrent use. Its methods that pass an event to the loop
 // block until Run has started, and do nothing once it has returned.
 type Host struct {
-	config  Config
-	metrics metrics
-	voteLog *durable.RecordLog
-	spool   *spool.Spool
+	config   Config
+	metrics  metrics
+	resolver *resolver.Resolver
+	voteLog  *durable.RecordLog
+	spool    *spool.Spool
 	// minPeerCount is that of the core at its start.
 	minPeerCount int
 
@@ -77,6 +79,8 @@ type Host struct {
 	outputs      chan consensus.Output
 	spoolBatches chan spoolBatch
 	queries      [protocol.PartyCount + 1]chan mempool.Query
+	// matchQueues are the inputs of answerMatchQueries and searchForMatches.
+	matchQueues [protocol.PartyCount + 1]matchQueue
 
 	// blocks is the input of appendBlocks. It has room for every block that the mempool has not seen applied.
 	blocks chan completeBlock
@@ -113,7 +117,7 @@ func New(configuration Config, last protocol.FinalizedBlock) (_ *Host, err error
 		},
 	}
 	h := &Host{
-		config: configuration, metrics: newMetrics(configuration.Metrics),
+		config: configuration, metrics: newMetrics(configuration.Metrics), resolver: resolver.New(configuration.Store, configuration.Machine),
 		events: make(chan func(time.Time)), stopped: make(chan struct{}),
 		outputs: make(chan consensus.Output, maxPendingOutputs), spoolBatches: make(chan spoolBatch, 1),
 		headerRequests: make(chan uint64, 1), ranges: make(chan []protocol.EnvelopeLocation, maxOpenRanges),
@@ -122,12 +126,14 @@ func New(configuration Config, last protocol.FinalizedBlock) (_ *Host, err error
 		loop: loopState{
 			pool:          mempool.New(poolConfig, now),
 			prepared:      make(map[protocol.Digest]*state.Prepared),
+			tasks:         resolutionTasks{byDigest: make(map[protocol.Digest]resolutionTask)},
 			durableTimeMS: last.Block.TimestampMS,
 		},
 	}
 	h.status.Store(new(consensus.Status))
 	for _, peer := range h.listPeers() {
 		h.queries[peer] = make(chan mempool.Query, mempool.MaxOpenQueries)
+		h.matchQueues[peer] = newMatchQueue()
 	}
 
 	files := configuration.Files
@@ -135,7 +141,7 @@ func New(configuration Config, last protocol.FinalizedBlock) (_ *Host, err error
 	if err != nil {
 		return nil, err
 	}
-	if err := files.restoreEnvelopes(&h.loop, configuration.Machine); err != nil {
+	if err := files.restoreEnvelopes(&h.loop, configuration.Machine, h.resolver); err != nil {
 		return nil, err
 	}
 	h.voteLog, h.spool = files.voteLog, files.spool
@@ -149,6 +155,7 @@ func New(configuration Config, last protocol.FinalizedBlock) (_ *Host, err error
 		return nil, fmt.Errorf("restore consensus from %s: %w", replica.DataDirectory, err)
 	}
 	h.minPeerCount = h.loop.core.GetMinPeerCount()
+	h.loop.pool.SetMinPeerCount(h.minPeerCount)
 	files.lastCore, files.unapplied = h.loop.core, h.loop.prepared
 	return h, nil
 }
@@ -170,7 +177,10 @@ func (h *Host) Run(ctx context.Context) error {
 	}
 	for _, peer := range h.listPeers() {
 		group.Go(func() error { h.answerQueries(ctx, peer); return nil })
+		group.Go(func() error { h.answerMatchQueries(ctx, peer); return nil })
+		group.Go(func() error { h.searchForMatches(ctx, peer); return nil })
 	}
+	defer h.loop.tasks.running.Wait()
 	return group.Wait()
 }
 

@@ -15,33 +15,54 @@ import (
 // that submitter's connection. Submit returns nil for an envelope that is held or
 // applied already, and otherwise may wrap mempool.ErrFull or mempool.ErrNotAdmitted.
 func (h *Host) Submit(envelope *protocol.Envelope) error {
+	_, err := h.SubmitRequests(envelope)
+	return err
+}
+
+// SubmitRequests is Submit that also returns, even with an error, the positions for whose old entries the envelope waits.
+func (h *Host) SubmitRequests(envelope *protocol.Envelope) (oldPositions []uint32, err error) {
 	return h.addEnvelope(envelope, mempool.Direct)
 }
 
-func (h *Host) addEnvelope(envelope *protocol.Envelope, source protocol.PartyID) error {
+func (h *Host) addEnvelope(envelope *protocol.Envelope, source protocol.PartyID) (oldPositions []uint32, err error) {
 	var isNeeded bool
-	err := h.callLoop(func() (err error) {
+	var held *state.Prepared
+	err = h.callLoop(func() (err error) {
 		isNeeded, err = h.loop.pool.Offer(envelope, source)
+		held = h.loop.prepared[envelope.Digest]
 		return err
 	})
+	if held != nil && source == mempool.Direct {
+		_, oldPositions = h.resolver.Inspect(held)
+	}
 	if !isNeeded {
-		return err
+		return oldPositions, err
 	}
 	prepared := h.config.Machine.Prepare(envelope)
 	verification := mempool.Verification{Err: h.checkAdmission(prepared), EffectKey: prepared.EffectKey}
 	verification.IsPremature = envelope.GetMinRulesVersion() > h.config.Machine.GetRulesVersion()
-	return h.callLoop(func() error {
+	if verification.Err == nil {
+		verification.Resolution, oldPositions = h.resolver.Inspect(prepared)
+	} else {
+		// An envelope that is not admitted costs a search only once three acknowledgements have overruled that.
+		verification.Resolution.NeedsEntries = envelope.Kind.HasSubmitter()
+	}
+	return oldPositions, h.callLoop(func() error {
 		err := h.loop.pool.AddVerified(envelope, source, verification)
 		if err == nil {
-			h.loop.keepPrepared(prepared)
+			h.loop.keepEnvelope(inspectedEnvelope{prepared, verification.Resolution})
 		}
 		return err
 	})
 }
 
-// keepPrepared keeps only the bytes of a governance envelope, which the chain
+// keepEnvelope keeps only the bytes of a governance envelope, which the chain
 // prepares again: its key ranges expand to megabytes that no quota counts.
-func (l *loopState) keepPrepared(prepared *state.Prepared) {
+func (l *loopState) keepEnvelope(envelope inspectedEnvelope) {
+	prepared := envelope.Prepared
+	if !envelope.resolution.IsResolved() {
+		l.tasks.unstarted = append(l.tasks.unstarted, envelope)
+	}
 	if prepared.Envelope.Kind == protocol.KindGovernance {
 		prepared = &state.Prepared{Envelope: prepared.Envelope}
 	}

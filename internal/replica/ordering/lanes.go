@@ -47,7 +47,7 @@ func (e EnvelopeHandler) HandleFrame(peer protocol.PartyID, frame []byte) error 
 		return err
 	}
 	e.Host.metrics.fetchedBytes.Add(float64(len(frame)))
-	if errors.Is(e.Host.addEnvelope(envelope, peer), mempool.ErrNotAdmitted) {
+	if _, err := e.Host.addEnvelope(envelope, peer); errors.Is(err, mempool.ErrNotAdmitted) {
 		e.Host.metrics.unadmitted.WithLabelValues(peer.String()).Inc()
 	}
 	return nil
@@ -66,7 +66,7 @@ func (h *Host) SetLaneConnected(peer protocol.PartyID, isConnected bool) {
 	})
 }
 
-// HandleControl takes the acknowledgements, queries and negative answers of a control message.
+// HandleControl takes the acknowledgements, queries and answers of a control message.
 func (h *Host) HandleControl(peer protocol.PartyID, control *wire.Control) error {
 	message, err := decodeControl(control)
 	if err != nil {
@@ -84,7 +84,7 @@ func (h *Host) HandleControl(peer protocol.PartyID, control *wire.Control) error
 			h.loop.pool.ReceiveAbsent(peer, message.Absent)
 		})
 	}
-	return nil
+	return h.handleMatches(peer, control)
 }
 
 func decodeControl(control *wire.Control) (message mempool.Message, err error) {
@@ -101,6 +101,7 @@ func decodeControl(control *wire.Control) (message mempool.Message, err error) {
 	for i, size := range acknowledged.GetSizes() {
 		digest := protocol.Digest(acknowledged.Digests[i*digestSize:])
 		message.Acknowledgements = append(message.Acknowledgements, mempool.Acknowledgement{Digest: digest, Size: size, NotAfterMS: acknowledged.NotAfterMs[i], IsLate: acknowledged.Late[i]})
+		message.Acknowledgements[i].IsProvisional = i < len(acknowledged.Provisional) && acknowledged.Provisional[i]
 	}
 	for i, height := range queried.GetHeights() {
 		message.Queries = append(message.Queries, mempool.Query{Digest: protocol.Digest(queried.Digests[i*digestSize:]), Height: height})
@@ -119,6 +120,7 @@ func checkDigestCount(digests []byte, count int) error {
 }
 
 func (h *Host) sendControl(message mempool.Message) {
+	h.sendMatchQueries(message.To, message.MatchQueries)
 	for _, digest := range message.Absent {
 		h.config.Control.Send(message.To, transport.Marshal(&wire.Control{AbsentDigests: digest[:]}))
 	}
@@ -127,6 +129,10 @@ func (h *Host) sendControl(message mempool.Message) {
 		for _, item := range chunk {
 			list.Digests, list.Sizes, list.Late = append(list.Digests, item.Digest[:]...), append(list.Sizes, item.Size), append(list.Late, item.IsLate)
 			list.NotAfterMs = append(list.NotAfterMs, item.NotAfterMS)
+			list.Provisional = append(list.Provisional, item.IsProvisional)
+		}
+		if !slices.Contains(list.Provisional, true) {
+			list.Provisional = nil
 		}
 		h.config.Control.Send(message.To, transport.Marshal(&wire.Control{Acknowledgements: list}))
 	}

@@ -22,6 +22,7 @@ type loopState struct {
 	pool *mempool.Core
 	// prepared has the envelopes that pool holds.
 	prepared map[protocol.Digest]*state.Prepared
+	tasks    resolutionTasks
 	// deliveredHeight is above the height of pool's chain if pool's queue was
 	// full when core delivered. Fetched headers then close the gap.
 	deliveredHeight uint64
@@ -105,6 +106,7 @@ func (h *Host) takeChainProgress(now time.Time) {
 	for range h.appliedCount.Swap(0) {
 		for _, digest := range h.loop.pool.MarkApplied() {
 			delete(h.loop.prepared, digest)
+			h.loop.tasks.removeTask(digest)
 		}
 	}
 	h.loop.durableTimeMS = block.TimestampMS
@@ -126,6 +128,7 @@ func (h *Host) dispatchOutputs(ctx context.Context, now time.Time) time.Time {
 	h.dispatchCatchUp(output.NeedsSync)
 
 	poolOutput := l.pool.TakeOutput()
+	h.dispatchResolution(ctx, poolOutput.Supplies)
 	for _, finalized := range poolOutput.Blocks {
 		envelopes := make([]*state.Prepared, len(finalized.Block.Envelopes))
 		for position, ref := range finalized.Block.Envelopes {

@@ -22,8 +22,7 @@ type Log interface {
 	GetSize() uint64
 	// AppendEntries must not retain entries or their bytes.
 	AppendEntries(height uint64, envelopePosition int, entries []storage.Entry) error
-	ProbeRequests(ids [][]byte) *storage.Probe
-	ProbeAllSpellings(ids [][]byte) *storage.Probe
+	Prober
 	ResolveProbe(probe *storage.Probe) ([]storage.Match, error)
 }
 

@@ -33,6 +33,39 @@ func parseLoggedRequest(match storage.Match) (loggedRequest, error) {
 	return loggedRequest{index: match.Index, requestID: entry.RequestID, keyID: entry.KeyID, salt: match.Salt, commitment: entry.Commitment}, err
 }
 
+// Prober starts the lookup of an envelope's request IDs.
+type Prober interface {
+	ProbeRequests(ids [][]byte) *storage.Probe
+	ProbeAllSpellings(ids [][]byte) *storage.Probe
+}
+
+// GetProbe returns the lookup that Apply resolves for the envelope, or nil if it has none. It starts that of an envelope
+// which Prepare could not authenticate, because an earlier block can still add the submitter's key.
+func (m *Machine) GetProbe(prepared *Prepared) *storage.Probe {
+	if !prepared.Envelope.Kind.HasSubmitter() {
+		return nil
+	}
+	return m.getBatch(prepared).lookup.probe
+}
+
+// ListRequestPositions returns the requests that need any of the IDs at idPositions of the probe, in ascending order.
+func (m *Machine) ListRequestPositions(prepared *Prepared, idPositions []int) (positions []uint32) {
+	if len(idPositions) == 0 {
+		return nil
+	}
+	batch := m.getBatch(prepared)
+	isListed := make([]bool, len(batch.lookup.ids))
+	for _, position := range idPositions {
+		isListed[position] = true
+	}
+	for position, message := range batch.messages {
+		if isListed[position] || message.isReplacement() && isListed[message.firstPayoutPosition] {
+			positions = append(positions, uint32(position))
+		}
+	}
+	return positions
+}
+
 // idLookup is the search for the IDs that one envelope needs. Its positions are those of the
 // envelope's requests, followed by one for the first payout of each replacement.
 type idLookup struct {
@@ -44,7 +77,7 @@ type idLookup struct {
 }
 
 // startLookup retains ids. Only a signing request is too frequent to search for every spelling.
-func (m *Machine) startLookup(kind protocol.EnvelopeKind, ids [][]byte) idLookup {
+func startLookup(prober Prober, kind protocol.EnvelopeKind, ids [][]byte) idLookup {
 	lookup := idLookup{ids: ids, firstCanonicalPositions: findFirstPositions(ids, receipt.AppendCanonicalRequestID[[]byte])}
 	lookup.firstExactPositions = lookup.firstCanonicalPositions
 	for position, first := range lookup.firstCanonicalPositions {
@@ -54,9 +87,9 @@ func (m *Machine) startLookup(kind protocol.EnvelopeKind, ids [][]byte) idLookup
 		}
 	}
 	if kind == protocol.KindRequests {
-		lookup.probe = m.log.ProbeRequests(ids)
+		lookup.probe = prober.ProbeRequests(ids)
 	} else {
-		lookup.probe = m.log.ProbeAllSpellings(ids)
+		lookup.probe = prober.ProbeAllSpellings(ids)
 	}
 	return lookup
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/purlane/custody/internal/crypto/dkg"
 	"github.com/purlane/custody/internal/governance"
@@ -27,9 +28,13 @@ type Prepared struct {
 	EffectKey string
 
 	// For a submitter's envelope: the key that the signature was checked
-	// against, if any, and the batch, which is nil unless the check passed.
+	// against, if any, and whether that check passed.
 	checkedKey ed25519.PublicKey
-	batch      *requestBatch
+	isSigned   bool
+	// getBatch builds batch with prober. Prepare calls it only for a signed envelope.
+	prober    Prober
+	batchOnce sync.Once
+	batch     *requestBatch
 
 	// For the other kinds: the authenticated body, or why there is none. A
 	// proposal that was already decided or expired has no operations.
@@ -72,13 +77,18 @@ var privatePayoutBeforeVersion5 = checkedMessage{err: errPrivatePayoutNotActive}
 // Prepare verifies signatures, checks messages and reads the request ID index.
 // It may run at any time before Apply, and concurrently for many envelopes.
 func (m *Machine) Prepare(envelope *protocol.Envelope) *Prepared {
-	prepared := &Prepared{Envelope: envelope}
+	return m.PrepareWith(envelope, m.log)
+}
+
+// PrepareWith is Prepare with another way to start the lookup of the request IDs.
+func (m *Machine) PrepareWith(envelope *protocol.Envelope, prober Prober) *Prepared {
+	prepared := &Prepared{Envelope: envelope, prober: prober}
 	switch {
 	case envelope.Kind.HasSubmitter():
 		if submitter := m.getSubmitter(envelope.SubmitterID); submitter != nil {
 			prepared.checkedKey = submitter.PublicKey
-			if envelope.VerifySignature(m.clusterID, submitter.PublicKey) {
-				prepared.batch = m.prepareBatch(envelope)
+			if prepared.isSigned = envelope.VerifySignature(m.clusterID, submitter.PublicKey); prepared.isSigned {
+				m.getBatch(prepared)
 			}
 		}
 	case envelope.Kind == protocol.KindGovernance:
@@ -113,10 +123,15 @@ func getEffectKey(proposal *governance.ApprovedProposal) string {
 	return fmt.Sprint(proposal.Digest, proposal.CanWiden())
 }
 
-func (m *Machine) prepareBatch(envelope *protocol.Envelope) *requestBatch {
+func (m *Machine) getBatch(prepared *Prepared) *requestBatch {
+	prepared.batchOnce.Do(func() { prepared.batch = m.prepareBatch(prepared.Envelope, prepared.prober) })
+	return prepared.batch
+}
+
+func (m *Machine) prepareBatch(envelope *protocol.Envelope, prober Prober) *requestBatch {
 	requests := envelope.Requests
 	if envelope.Kind == protocol.KindKeys {
-		return &requestBatch{derivedKeys: m.deriveMissingKeys(requests, nil), lookup: m.startLookup(envelope.Kind, nil)}
+		return &requestBatch{derivedKeys: m.deriveMissingKeys(requests, nil)}
 	}
 	batch := &requestBatch{
 		commitments: make([][sha256.Size]byte, len(requests)),
@@ -149,7 +164,7 @@ func (m *Machine) prepareBatch(envelope *protocol.Envelope) *requestBatch {
 			ids = append(ids, []byte(payout.Replaces))
 		}
 	}
-	batch.lookup = m.startLookup(envelope.Kind, ids)
+	batch.lookup = startLookup(prober, envelope.Kind, ids)
 	return batch
 }
 
@@ -160,7 +175,7 @@ func (m *Machine) isSignedBy(prepared *Prepared, submitter *governance.Submitter
 		return false
 	}
 	if submitter.PublicKey.Equal(prepared.checkedKey) {
-		return prepared.batch != nil
+		return prepared.isSigned
 	}
 	return prepared.Envelope.VerifySignature(m.clusterID, submitter.PublicKey)
 }

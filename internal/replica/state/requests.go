@@ -60,10 +60,7 @@ func (m *Machine) applyRequests(origin location, prepared *Prepared) (*Outcome, 
 	if envelope.Kind == protocol.KindAllowances {
 		return m.answerAllowances(submitter, envelope.Requests[0].KeyID)
 	}
-	batch := prepared.batch
-	if batch == nil {
-		batch = m.prepareBatch(envelope)
-	}
+	batch := m.getBatch(prepared)
 	if envelope.Kind == protocol.KindKeys {
 		return m.applyCreation(origin, submitter, envelope, batch.derivedKeys)
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/replica/matches"
 	"github.com/purlane/custody/internal/replica/storage/idindex"
 	"github.com/purlane/custody/receipt"
 )
@@ -45,6 +46,9 @@ type requestIndex struct {
 	// completed is closed once ids is the live index and covers the whole log.
 	completed    chan struct{}
 	probePermits chan struct{}
+	resolutions  *resolutionTable
+	// fetchAnswer is Options.FetchAnswer.
+	fetchAnswer func(context.Context, matches.Query) (matches.Answer, error)
 	// canonicalKeysBegin is the index after the rules entry of block version 5, or 0 while there is none.
 	// The writer sets it before that entry is readable, and each later snapshot holds it.
 	canonicalKeysBegin atomic.Uint64

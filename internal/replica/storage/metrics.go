@@ -6,9 +6,9 @@ import (
 )
 
 type storeMetrics struct {
-	syncSeconds            prometheus.Histogram
-	snapshotSeconds        prometheus.Histogram
-	scrubbedBytes, repairs prometheus.Counter
+	syncSeconds                          prometheus.Histogram
+	snapshotSeconds                      prometheus.Histogram
+	scrubbedBytes, repairs, searchedKeys prometheus.Counter
 }
 
 func newStoreMetrics(registerer prometheus.Registerer, store *Store) storeMetrics {
@@ -41,6 +41,7 @@ func newStoreMetrics(registerer prometheus.Registerer, store *Store) storeMetric
 		syncSeconds:     addHistogram("sync_seconds", "Time to make appended blocks durable."),
 		snapshotSeconds: addHistogram("snapshot_seconds", "Time to make a snapshot durable."),
 		scrubbedBytes:   factory.NewCounter(prometheus.CounterOpts{Name: "custody_storage_scrubbed_bytes_total", Help: "Bytes verified in the background."}),
+		searchedKeys:    factory.NewCounter(prometheus.CounterOpts{Name: "custody_storage_id_index_searches_total", Help: "Lookup keys that were searched in the runs of the request ID index."}),
 		repairs:         factory.NewCounter(prometheus.CounterOpts{Name: "custody_storage_repairs_total", Help: "Damaged ranges that were repaired."}),
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/replica/matches"
 	"github.com/purlane/custody/internal/replica/storage/idindex"
 )
 
@@ -48,6 +49,8 @@ func getDefaultLimits() limits {
 type Options struct {
 	Owner Owner
 	Peers Peers
+	// FetchAnswer, unless nil, returns an answer that three peers give. A joiner needs it to replay a block without a resolution record.
+	FetchAnswer func(context.Context, matches.Query) (matches.Answer, error)
 	// IsForeignState, unless nil, reports whether the state in a snapshot is of another cluster.
 	IsForeignState func(state []byte) bool
 	// FilterBytes is the memory for the filters of the request ID index, or 0 for half of the machine's or cgroup's.
@@ -97,6 +100,7 @@ func openWithLimits(ctx context.Context, directory string, options Options, size
 	shared := &environment{directory: directory, limits: sizes, logger: options.Logger, peers: options.Peers, permits: newPermitPools(), failed: make(chan struct{})}
 	shared.ctx, shared.cancel = context.WithCancel(ctx)
 	s := newStore(shared, lock)
+	s.resolutions, s.fetchAnswer = newResolutionTable(directory), options.FetchAnswer
 	if err := s.openFiles(options.Owner, options.IsForeignState); err != nil {
 		s.cancel()
 		return nil, errors.Join(fmt.Errorf("open store: %w", err), lock.Close())
@@ -208,7 +212,7 @@ func (s *Store) Close() error {
 		s.logger.Warn("cannot schedule the repair of the damaged data", "error", err)
 	}
 	err := s.closeIndexes()
-	for _, table := range append(s.listLogTables(), s.blocks.table, s.heldChunks.table) {
+	for _, table := range append(s.listLogTables(), s.blocks.table, s.heldChunks.table, s.resolutions.table) {
 		err = errors.Join(err, table.Close())
 	}
 	return errors.Join(err, s.Err(), s.lock.Close())

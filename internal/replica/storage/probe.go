@@ -2,10 +2,11 @@ package storage
 
 import (
 	"bytes"
-	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,6 +23,8 @@ const (
 	maxConfirmWorkers = 16
 )
 
+var errUnindexedPrefix = fmt.Errorf("%w: the request ID index does not cover the whole log yet", ErrUnavailable)
+
 // Match says that the ID at Position of a probe is logged at Index. From block
 // version 5 on, the entry can have another spelling of the ID.
 type Match struct {
@@ -30,24 +33,47 @@ type Match struct {
 	SaltedEntry
 }
 
-// Probe is the on-disk part of a lookup of request IDs.
+// Probe is a lookup of request IDs. It is safe for concurrent use.
 type Probe struct {
-	// The other fields are immutable once running has ended.
+	// running ends with the first search, which sets the keys.
 	running sync.WaitGroup
 	ids     [][]byte
 	// keys holds the canonical form of each ID, and then the spellings that only an entry from before
 	// block version 5 can have as its key. earlierKeyPositions holds the position of the ID of each of those.
 	keys                [][]byte
 	earlierKeyPositions []int
-	// index is the index that the probe has searched, and fingerprints are those of keys in it.
+	keysDigestOnce      sync.Once
+	keysDigest          protocol.Digest
+	// findings is nil while every search has failed.
+	findings atomic.Pointer[findings]
+}
+
+// findings is what a probe knows about the entries [begin, end). That is a fact of the log,
+// so it stays true when the index changes. The value and its slices are never modified.
+type findings struct {
+	// begin is positive only at a joiner, until the peers have answered.
+	begin, end uint64
+	// Each entry of that range that has one of the keys is in one of these three lists, whose positions
+	// are those of the keys. The entries of candidates and of stated have not been read yet. stated is
+	// from the peers' answers or a resolution record, so each of its entries must match.
+	matches    []Match
+	candidates []idindex.Candidate
+	stated     []uint64
+	// restsOnAnswers is true if this party's own index has not yielded all of them.
+	restsOnAnswers bool
+	// fingerprints are those of the keys in index, which may be nil.
 	index        *idindex.Index
 	fingerprints []uint64
-	// end is the log index below which the probe has searched.
-	end uint64
-	// matches and pending refer to positions in keys.
-	matches []Match
-	// pending holds the candidates whose entries were not readable yet.
-	pending []idindex.Candidate
+}
+
+func (f *findings) hasUnreadEntries() bool { return len(f.candidates)+len(f.stated) > 0 }
+
+func (f *findings) listUnreadEntries() []uint64 {
+	indexes := slices.Clone(f.stated)
+	for _, candidate := range f.candidates {
+		indexes = append(indexes, candidate.Index)
+	}
+	return indexes
 }
 
 // ProbeRequests starts the disk reads of a lookup of ids, which it retains, so
@@ -55,21 +81,26 @@ type Probe struct {
 // It finds an entry from before block version 5 only if that has the ID's own
 // spelling or the canonical one.
 func (x *requestIndex) ProbeRequests(ids [][]byte) *Probe {
-	return x.startProbe(ids, false)
+	return x.startProbe(ids, false, nil)
 }
 
 // ProbeAllSpellings is ProbeRequests that also finds an entry from before block version 5
 // in any spelling with one letter case. It costs eight searches for each UUID.
 func (x *requestIndex) ProbeAllSpellings(ids [][]byte) *Probe {
-	return x.startProbe(ids, true)
+	return x.startProbe(ids, true, nil)
 }
 
-func (x *requestIndex) startProbe(ids [][]byte, includesAllSpellings bool) *Probe {
+// startProbe makes no search if recorded, which may be nil, is for the same keys.
+func (x *requestIndex) startProbe(ids [][]byte, includesAllSpellings bool, recorded *Resolution) *Probe {
 	probe := &Probe{ids: ids}
 	x.probePermits <- struct{}{}
 	probe.running.Go(func() {
 		probe.setKeys(includesAllSpellings)
-		x.runProbe(probe)
+		if recorded != nil && recorded.KeysDigest == probe.getKeysDigest() {
+			probe.findings.Store(&findings{end: recorded.TreeSize, stated: recorded.Indexes, restsOnAnswers: recorded.RestsOnAnswers})
+		} else if found, err := x.searchRuns(probe); err == nil {
+			probe.findings.Store(&found)
+		}
 		<-x.probePermits
 	})
 	return probe
@@ -83,28 +114,100 @@ func computeFingerprints(index *idindex.Index, keys [][]byte) []uint64 {
 	return fingerprints
 }
 
-func (x *requestIndex) runProbe(probe *Probe) {
-	probe.index = x.getLiveIndex()
-	probe.fingerprints = computeFingerprints(probe.index, probe.keys)
-	candidates, end, err := probe.index.SearchRuns(probe.fingerprints)
-	if x.checkIndexRead(err) == nil {
-		probe.matches, probe.pending, err = x.confirmCandidates(probe.keys, candidates)
+// searchRuns searches the part of the live index that is on disk. It reads the entries of the
+// candidates if all of them are intact and stay local.
+func (x *requestIndex) searchRuns(probe *Probe) (findings, error) {
+	x.metrics.searchedKeys.Add(float64(len(probe.keys)))
+	// An entry is indexed before it is readable, so the size is read first.
+	size, live := x.log.GetSize(), x.getLiveIndex()
+	found := findings{begin: live.GetBegin(), index: live, fingerprints: computeFingerprints(live, probe.keys)}
+	candidates, end, err := live.SearchRuns(found.fingerprints)
+	if err != nil {
+		return found, x.checkIndexRead(err)
 	}
-	// A failed probe covers nothing: ResolveProbe repeats it.
-	if err == nil {
-		probe.end = end
+	found.end = max(min(end, size), found.begin)
+	found.candidates = x.selectCandidates(probe, candidates, found.begin, found.end)
+	// An index that has just been built can still have the pairs of deleted chunks in memory.
+	if found, err = x.searchRest(probe, found, min(x.log.GetLeavingSize(), size)); err != nil {
+		return found, err
+	}
+	if slices.ContainsFunc(found.candidates, func(candidate idindex.Candidate) bool { return !x.log.isEntryHeldLocally(candidate.Index) }) {
+		return found, nil
+	}
+	if read, err := x.readEntries(x.log.newLogReader(x.ctx, ReachLocal), probe, found); err == nil {
+		return read, nil
+	}
+	return found, nil // The repair has been scheduled, and CompleteProbe reads them again.
+}
+
+// searchRest extends found to the first size entries, which are readable. It reads no entry.
+func (x *requestIndex) searchRest(probe *Probe, found findings, size uint64) (findings, error) {
+	for found.end < size {
+		live := x.getLiveIndex()
+		if found.end < live.GetBegin() {
+			return found, errUnindexedPrefix
+		}
+		if found.index != live {
+			found.index, found.fingerprints = live, computeFingerprints(live, probe.keys)
+		}
+		candidates, err := live.SearchSince(x.listOpenFingerprints(probe, &found), found.end)
+		switch {
+		case err == nil:
+			found.candidates = append(x.selectCandidates(probe, candidates, found.end, size), found.candidates...)
+			found.end = size
+		case live == x.getLiveIndex(): // Otherwise the switch has closed a joiner's recent index.
+			return found, x.checkIndexRead(err)
+		}
+	}
+	return found, nil
+}
+
+// selectCandidates keeps the candidates in [begin, end).
+func (x *requestIndex) selectCandidates(_ *Probe, candidates []idindex.Candidate, begin, end uint64) []idindex.Candidate {
+	return slices.DeleteFunc(candidates, func(candidate idindex.Candidate) bool { return candidate.Index < begin || candidate.Index >= end })
+}
+
+// loadFindings returns findings that begin at the first entry. It searches again if the first
+// search has failed, or if it was a joiner's and the index has been completed since.
+func (x *requestIndex) loadFindings(probe *Probe) (found findings, err error) {
+	probe.running.Wait()
+	if stored := probe.findings.Load(); stored != nil && stored.begin == 0 {
+		return *stored, nil
+	} else if stored != nil && x.getLiveIndex().GetBegin() > 0 {
+		return *stored, errUnindexedPrefix
+	}
+	if found, err = x.searchRuns(probe); err != nil {
+		return found, err
+	}
+	probe.storeFindings(found)
+	if found.begin > 0 {
+		return found, errUnindexedPrefix
+	}
+	return found, nil
+}
+
+// storeFindings keeps the findings of a concurrent caller if those have progressed further.
+func (p *Probe) storeFindings(found findings) {
+	for {
+		stored := p.findings.Load()
+		if stored != nil && (stored.begin < found.begin || stored.begin == 0 && !stored.hasUnreadEntries() && (found.hasUnreadEntries() || found.end < stored.end)) {
+			return
+		}
+		if p.findings.CompareAndSwap(stored, &found) {
+			return
+		}
 	}
 }
 
-// ResolveProbe returns the probe's IDs that are logged now, however old the
-// probe is, in ascending order of Position. If that depends on damaged data, it
-// waits for the repair.
+// ResolveProbe returns the probe's IDs that are logged now, however old the probe is, in ascending
+// order of Position. If that depends on damaged data, it waits for the repair. It uses no peer or
+// archive, so it can fail with ErrUnavailable unless the probe is resolved.
 func (x *requestIndex) ResolveProbe(probe *Probe) ([]Match, error) {
-	probe.running.Wait()
 	for {
-		matches, err := x.resolveProbe(probe)
+		found, err := x.findAll(x.log.newLogReader(x.ctx, ReachLocal), probe, x.log.GetSize())
 		if err == nil {
-			return matches, nil
+			probe.storeFindings(found)
+			return x.selectMatches(probe, slices.Clone(found.matches)), nil
 		}
 		if err := x.repairer.waitForRepair(err); err != nil {
 			return nil, err
@@ -112,84 +215,95 @@ func (x *requestIndex) ResolveProbe(probe *Probe) ([]Match, error) {
 	}
 }
 
-func (x *requestIndex) resolveProbe(probe *Probe) ([]Match, error) {
-	var candidates []idindex.Candidate
-	var err error
-	if probe.index == x.getLiveIndex() {
-		candidates, err = probe.index.SearchSince(x.listOpenFingerprints(probe), probe.end)
-	}
-	// The comparison follows the search, which fails if the switch has closed the recent index.
-	if live := x.getLiveIndex(); probe.index != live {
-		return x.resolveProbe(&Probe{
-			ids: probe.ids, keys: probe.keys, earlierKeyPositions: probe.earlierKeyPositions, index: live, fingerprints: computeFingerprints(live, probe.keys),
-		})
+// findAll returns findings without unread entries that cover at least the first size entries.
+func (x *requestIndex) findAll(reader *logReader, probe *Probe, size uint64) (findings, error) {
+	found, err := x.loadFindings(probe)
+	if err == nil {
+		found, err = x.searchRest(probe, found, size)
 	}
 	if err != nil {
-		return nil, x.checkIndexRead(err)
+		return found, err
 	}
-	matches, _, err := x.confirmCandidates(probe.keys, append(candidates, probe.pending...))
-	if err != nil {
-		return nil, err
-	}
-	return x.selectMatches(probe, append(matches, probe.matches...)), nil
+	return x.readEntries(reader, probe, found)
 }
 
-// confirmCandidates compares each candidate's full key with that of its entry.
-// This makes lookups exact despite fingerprint collisions.
-func (x *requestIndex) confirmCandidates(keys [][]byte, candidates []idindex.Candidate) (matches []Match, pending []idindex.Candidate, err error) {
-	size := x.log.GetSize()
-	var readable []idindex.Candidate
-	for _, candidate := range candidates {
-		if candidate.Index < size {
-			readable = append(readable, candidate)
-		} else {
-			pending = append(pending, candidate)
+// readEntries compares the full key of each unread entry with the probe's. This makes
+// lookups exact despite fingerprint collisions.
+func (x *requestIndex) readEntries(reader *logReader, probe *Probe, found findings) (findings, error) {
+	if !found.hasUnreadEntries() {
+		return found, nil
+	}
+	indexes := slices.Compact(slices.Sorted(slices.Values(found.listUnreadEntries())))
+	entries, err := readInParallel(reader, indexes)
+	if err != nil {
+		return found, err
+	}
+	var buffer [protocol.MaxRequestIDSize]byte
+	// getEntry returns an empty key for an entry without a request ID.
+	getEntry := func(index uint64) (SaltedEntry, []byte) {
+		rank, _ := slices.BinarySearch(indexes, index)
+		return entries[rank], x.appendIndexKey(buffer[:0], index, receipt.ParseRequestID(entries[rank].Entry))
+	}
+	matches := slices.Clip(found.matches)
+	for _, candidate := range found.candidates {
+		if entry, key := getEntry(candidate.Index); len(key) > 0 && bytes.Equal(key, probe.keys[candidate.Position]) {
+			matches = append(matches, Match{candidate.Position, candidate.Index, entry})
 		}
 	}
-	// Each worker reads neighbouring entries, which share their chunks and branches.
-	slices.SortFunc(readable, func(a, b idindex.Candidate) int { return cmp.Compare(a.Index, b.Index) })
-	workerCount := min(len(readable), maxConfirmWorkers)
-	results := make([][]Match, workerCount)
+	var positionsByKey map[string][]int
+	if len(found.stated) > 0 {
+		positionsByKey = probe.mapKeyPositions()
+	}
+	for _, index := range found.stated {
+		entry, key := getEntry(index)
+		positions := positionsByKey[string(key)]
+		if len(key) == 0 || len(positions) == 0 {
+			return found, x.stopWrites(fmt.Errorf("%w: three peers or a resolution record list entry %d for an envelope that lacks its request ID", protocol.ErrForgedHistory, index))
+		}
+		for _, position := range positions {
+			matches = append(matches, Match{position, index, entry})
+		}
+	}
+	found.matches, found.candidates, found.stated = matches, nil, nil
+	return found, nil
+}
+
+// readInParallel gives each worker neighbouring entries of the ascending indexes, which share their chunks and branches.
+func readInParallel(reader *logReader, indexes []uint64) ([]SaltedEntry, error) {
+	workerCount := min(len(indexes), maxConfirmWorkers)
+	if workerCount == 1 {
+		return reader.ReadSaltedEntries(indexes)
+	}
+	results := make([][]SaltedEntry, workerCount)
 	var workers errgroup.Group
 	for i := range results {
 		workers.Go(func() (err error) {
-			results[i], err = x.readMatches(keys, readable[i*len(readable)/workerCount:(i+1)*len(readable)/workerCount])
+			results[i], err = reader.ReadSaltedEntries(indexes[i*len(indexes)/workerCount : (i+1)*len(indexes)/workerCount])
 			return err
 		})
 	}
-	if err := workers.Wait(); err != nil {
-		return nil, nil, err
-	}
-	return slices.Concat(results...), pending, nil
+	err := workers.Wait()
+	return slices.Concat(results...), err
 }
 
-func (x *requestIndex) readMatches(keys [][]byte, candidates []idindex.Candidate) (matches []Match, err error) {
-	var buffer [protocol.MaxRequestIDSize]byte
-	for _, candidate := range candidates {
-		found, err := x.log.readLeaf(candidate.Index)
-		if err != nil {
-			return nil, err
-		}
-		id := receipt.ParseRequestID(found.data)
-		if id != nil && bytes.Equal(x.appendIndexKey(buffer[:0], candidate.Index, id), keys[candidate.Position]) {
-			matches = append(matches, Match{candidate.Position, candidate.Index, found.getSaltedEntry()})
-		}
-	}
-	return matches, nil
-}
-
-// FindRequest returns the index of the entry that ProbeAllSpellings finds for id.
-// It does not wait for a repair. A joiner returns ErrUnavailable unless it has logged id itself, in that spelling.
+// FindRequest returns the index of the entry that ProbeAllSpellings finds for id. It does not wait
+// for a repair. A joiner returns ErrUnavailable unless it has logged id itself, in that spelling.
 func (x *requestIndex) FindRequest(id []byte) (index uint64, found bool, err error) {
-	isJoiner := x.getLiveIndex() != x.ids
-	probe := &Probe{ids: [][]byte{id}}
+	ctx, cancel := context.WithTimeout(x.ctx, exportTimeout)
+	defer cancel()
+	probe, isComplete := &Probe{ids: [][]byte{id}}, x.isIndexCompleted()
 	probe.setKeys(true)
-	matches, err := x.resolveProbe(probe)
-	if isJoiner && err == nil && (len(matches) == 0 || !bytes.Equal(receipt.ParseRequestID(matches[0].Entry), id)) {
-		return 0, false, fmt.Errorf("%w: the request ID index does not cover the old entries yet", ErrUnavailable)
+	probe.findings.Store(&findings{end: x.getLiveIndex().GetBegin()})
+	result, err := x.findAll(x.log.newLogReader(ctx, ReachPublic), probe, x.log.GetSize())
+	if err != nil {
+		return 0, false, err
+	}
+	matches := x.selectMatches(probe, result.matches)
+	if !isComplete && (len(matches) == 0 || !bytes.Equal(receipt.ParseRequestID(matches[0].Entry), id)) {
+		return 0, false, errUnindexedPrefix
 	}
 	if len(matches) == 0 {
-		return 0, false, err
+		return 0, false, nil
 	}
 	return matches[0].Index, true, nil
 }

@@ -24,6 +24,8 @@ const (
 	ReachArchive
 	// ReachHolders adds the peers, which answer from their own disks. So it never waits for a bucket.
 	ReachHolders
+	// ReachOwnArchive is ReachArchive for the old entries of a pending envelope. It waits for a permit.
+	ReachOwnArchive
 	// ReachIntake adds the archive and the peers, for the old entries and messages that an envelope needs.
 	ReachIntake
 	// ReachPublic adds both, for a reader of the public log. It does not wait for a permit.
@@ -43,10 +45,11 @@ type reachRule struct {
 }
 
 var reachRules = [reachCount]reachRule{
-	ReachArchive: {usesArchive: true, permitCount: 8},
-	ReachHolders: {usesPeers: true, permitCount: 64, waitsForPermit: true},
-	ReachIntake:  {usesArchive: true, usesPeers: true, permitCount: 64, waitsForPermit: true, peerDelay: 200 * time.Millisecond},
-	ReachPublic:  {usesArchive: true, usesPeers: true, permitCount: 16, peerDelay: 200 * time.Millisecond},
+	ReachArchive:    {usesArchive: true, permitCount: 8},
+	ReachHolders:    {usesPeers: true, permitCount: 64, waitsForPermit: true},
+	ReachOwnArchive: {usesArchive: true, permitCount: 64, waitsForPermit: true},
+	ReachIntake:     {usesArchive: true, usesPeers: true, permitCount: 64, waitsForPermit: true, peerDelay: 200 * time.Millisecond},
+	ReachPublic:     {usesArchive: true, usesPeers: true, permitCount: 16, peerDelay: 200 * time.Millisecond},
 	// A response has up to 4 MiB, which should not load the links of the peers as well.
 	ReachBackground: {usesArchive: true, usesPeers: true, permitCount: 16, waitsForPermit: true, peerDelay: 5 * time.Second},
 }

@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"slices"
 
 	"github.com/purlane/custody/internal/protocol"
@@ -60,12 +61,48 @@ func (p *Probe) addEarlierKey(position int, key []byte) {
 	p.keys, p.earlierKeyPositions = append(p.keys, key), append(p.earlierKeyPositions, position)
 }
 
-// listOpenFingerprints returns the fingerprints that an entry from probe.end on can have.
-func (x *requestIndex) listOpenFingerprints(probe *Probe) []uint64 {
-	if begin := x.canonicalKeysBegin.Load(); begin != 0 && probe.end >= begin {
-		return probe.fingerprints[:len(probe.ids)]
+// getIDPosition returns the position of the ID from which the key at keyPosition derives.
+func (p *Probe) getIDPosition(keyPosition int) int {
+	if keyPosition < len(p.ids) {
+		return keyPosition
 	}
-	return probe.fingerprints
+	return p.earlierKeyPositions[keyPosition-len(p.ids)]
+}
+
+func (p *Probe) mapKeyPositions() map[string][]int {
+	positions := make(map[string][]int, len(p.keys))
+	for position, key := range p.keys {
+		positions[string(key)] = append(positions[string(key)], position)
+	}
+	return positions
+}
+
+func (p *Probe) getKeysDigest() protocol.Digest {
+	p.keysDigestOnce.Do(func() { p.keysDigest = p.computeKeysDigest() })
+	return p.keysDigest
+}
+
+// computeKeysDigest identifies the lookup keys. Its domain names the rules by which entries get their index keys.
+func (p *Probe) computeKeysDigest() protocol.Digest {
+	hash := sha256.New()
+	buffer := append(make([]byte, 0, 4096), "custody/lookup-keys/v5"...)
+	for _, key := range p.keys {
+		if len(buffer)+1+len(key) > cap(buffer) {
+			hash.Write(buffer)
+			buffer = buffer[:0]
+		}
+		buffer = append(append(buffer, byte(len(key))), key...)
+	}
+	hash.Write(buffer)
+	return protocol.Digest(hash.Sum(buffer[:0]))
+}
+
+// listOpenFingerprints returns the fingerprints that an entry from found.end on can have.
+func (x *requestIndex) listOpenFingerprints(probe *Probe, found *findings) []uint64 {
+	if begin := x.canonicalKeysBegin.Load(); begin != 0 && found.end >= begin {
+		return found.fingerprints[:len(probe.ids)]
+	}
+	return found.fingerprints
 }
 
 // selectMatches turns the matches of the probe's keys into at most one for each of its IDs.
@@ -80,8 +117,8 @@ func (x *requestIndex) selectMatches(probe *Probe, matches []Match) []Match {
 	}
 	kept := matches[:0]
 	for _, match := range matches {
-		if earlier := match.Position - len(probe.ids); earlier >= 0 {
-			match.Position = probe.earlierKeyPositions[earlier]
+		if match.Position >= len(probe.ids) {
+			match.Position = probe.getIDPosition(match.Position)
 			if match.Entry[0] == receipt.TypeCancellation && isOtherSpelling(match) {
 				continue
 			}

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -46,6 +47,9 @@ type requester struct {
 // the store handles them itself and the requester has other sources.
 type session struct {
 	store Store
+	// matchSource is nil for a requester that is no member. ctx ends with the connection.
+	matchSource MatchSource
+	ctx         context.Context
 	// readBytes is the size of what was read from store for the current response.
 	readBytes int
 	// snapshot is the snapshot of snapshotHeight that the requester is fetching.
@@ -56,6 +60,11 @@ type session struct {
 // Serve answers the requests on conn from store, until conn ends. The caller has
 // authorized the key of conn, which is that of party, or of a pending member if party is 0.
 func (s *Service) Serve(conn *transport.Conn, party protocol.PartyID, store Store) {
+	s.ServeMember(conn, party, store, nil)
+}
+
+// ServeMember is Serve that also answers match queries.
+func (s *Service) ServeMember(conn *transport.Conn, party protocol.PartyID, store Store, matchSource MatchSource) {
 	stored, _ := s.requesters.LoadOrStore(string(conn.GetPeerKey()), new(requester))
 	owner := stored.(*requester)
 	if previous := owner.conn.Swap(conn); previous != nil {
@@ -64,7 +73,7 @@ func (s *Service) Serve(conn *transport.Conn, party protocol.PartyID, store Stor
 	owner.serving.Lock()
 	defer owner.serving.Unlock()
 	conn.SetLimits(transport.Limits{MaxFrameSize: maxRequestBytes})
-	current := &session{store: store}
+	current := &session{matchSource: matchSource, ctx: conn.Context(), store: store}
 	for {
 		var request wire.StoreRequest
 		if s.Budget.WaitForTurn(conn.Context(), party) != nil || conn.Receive(&request) != nil {
@@ -91,6 +100,8 @@ func (s *session) buildResponse(request *wire.StoreRequest, byteLimit int) *wire
 		}
 	case *wire.StoreRequest_Envelopes:
 		response.Frames = s.readEnvelopes(body.Envelopes)
+	case *wire.StoreRequest_MatchQuery:
+		response.MatchAnswer = s.answerMatchQuery(body.MatchQuery)
 	case *wire.StoreRequest_ListSnapshots:
 		absence := s.store.GetAbsence()
 		response.LastAbsentHeight, response.ArchivedHeight = absence.LastHeight, absence.ArchivedHeight

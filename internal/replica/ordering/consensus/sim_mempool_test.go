@@ -88,7 +88,7 @@ func (h *simHost) startMempool() {
 	wasApplied := func(digest protocol.Digest) bool { return applied[digest] }
 	h.pool = mempool.New(mempool.Config{Self: h.id, LastBlock: lastBlock, WasApplied: wasApplied, GetActivatedVersion: h.getActivatedVersion}, h.getClock())
 	for _, envelope := range h.disk.spool {
-		h.pool.Restore(envelope)
+		h.pool.Restore(envelope, mempool.Resolution{})
 	}
 }
 

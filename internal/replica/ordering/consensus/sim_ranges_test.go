@@ -1,5 +1,7 @@
 package consensus
 
+import "github.com/purlane/custody/internal/replica/ordering/mempool"
+
 // startRanges fetches each range of the mempool from the store of one random peer, in
 // a round trip. What that peer does not supply is left to fetching by digest.
 func (h *simHost) startRanges() {
@@ -10,7 +12,7 @@ func (h *simHost) startRanges() {
 			isServing := peer.core != nil && !peer.isPaused && !s.network.blocked[peer.index][h.index] && !s.adversary.parties.Contains(peer.id)
 			for _, location := range locations {
 				if isServing && location.Height <= uint64(len(peer.disk.blocks)) {
-					h.pool.AddFetched(s.envelopes[getEnvelopeIndex(location.Digest)].Envelope)
+					h.pool.AddFetched(s.envelopes[getEnvelopeIndex(location.Digest)].Envelope, mempool.Resolution{})
 				}
 			}
 			h.pool.ReturnRange(locations)

@@ -8,15 +8,32 @@ const (
 	maxPlaceholdersPerPeer = 1 << 15
 )
 
-func (e *entry) buildAcknowledgement() Acknowledgement {
-	return Acknowledgement{Digest: e.digest, Size: uint32(e.size), NotAfterMS: e.envelope.NotAfterMS, IsLate: e.isLate}
+func (e *entry) buildAcknowledgement(self protocol.PartyID) Acknowledgement {
+	return Acknowledgement{Digest: e.digest, Size: uint32(e.size), NotAfterMS: e.envelope.NotAfterMS, IsLate: e.isLate, IsProvisional: e.provisional.Contains(self)}
 }
 
-func (e *entry) addHolder(holder protocol.PartyID, now instant) {
-	e.acknowledged = e.acknowledged.With(holder)
-	if e.acknowledged.Count() >= protocol.Quorum {
+func (e *entry) addHolder(holder protocol.PartyID, isProvisional bool, now instant) {
+	e.acknowledged, e.provisional = e.acknowledged.With(holder), e.provisional.Without(holder)
+	if isProvisional {
+		e.provisional = e.provisional.With(holder)
+	}
+	if e.getFinalHolders().Count() >= protocol.Quorum {
 		e.quorumAt = min(e.quorumAt, now)
 	}
+}
+
+// acknowledgeIfDue is called for a held entry that has been spooled or resolved.
+func (c *Core) acknowledgeIfDue(target *entry) {
+	if target.isPending() && target.isSpooled && target.isResolved && !target.acknowledged.Contains(c.self) {
+		c.sendAcknowledgement(target, target.oldChunkCount > 0 && !target.mayEndWait(c.self))
+	}
+}
+
+func (c *Core) sendAcknowledgement(target *entry, isProvisional bool) {
+	target.addHolder(c.self, isProvisional, c.now)
+	c.unsent = append(c.unsent, target.buildAcknowledgement(c.self))
+	c.hasPayloadChange = c.hasPayloadChange || target.isProposed
+	c.updateReadiness(target)
 }
 
 // ReceiveAcknowledgements handles acknowledgements from an authenticated peer.
@@ -36,14 +53,20 @@ func (c *Core) addAcknowledgement(from protocol.PartyID, received Acknowledgemen
 		// The sender's proposal can have counted as the fifth acknowledgement already.
 		c.penalizeLateness(target)
 	}
-	if target.acknowledged.Contains(from) {
+	wasHolder := target.acknowledged.Contains(from)
+	if wasHolder && (received.IsProvisional || !target.provisional.Contains(from)) {
 		return target
 	}
-	target.addHolder(from, c.now)
+	target.addHolder(from, received.IsProvisional, c.now)
+	if !target.isResolved && !wasHolder {
+		c.reportHolders(target, protocol.NewPartySet(from))
+	}
 	switch {
 	case target.isFinalized():
 	case target.envelope != nil:
 		c.updateReadiness(target)
+	case wasHolder:
+		c.addClaim(from, target, target.claims[from-1])
 	default:
 		target.size = min(target.size, size)
 		if target.acknowledged.Count() == protocol.WeakQuorum {
@@ -80,7 +103,8 @@ func (c *Core) addPlaceholder(holder protocol.PartyID, target *entry) {
 
 // updateReadiness is called for a held, pending entry that may have a new acknowledgement.
 func (c *Core) updateReadiness(target *entry) {
-	if target.readyAt != never || target.acknowledged.Count() < protocol.Quorum {
+	c.updateProvisional(target)
+	if target.readyAt != never || target.getFinalHolders().Count() < protocol.Quorum {
 		return
 	}
 	target.readyAt, c.hasPayloadChange = c.now, true
@@ -104,13 +128,14 @@ func (c *Core) SetConnected(peer protocol.PartyID, isConnected bool) {
 	if !isConnected {
 		return
 	}
-	c.connected = c.connected.With(peer)
+	c.connected, c.everConnected = c.connected.With(peer), c.everConnected.With(peer)
 	c.peers[peer].overdue = nil
 	c.restartFetches(peer)
+	c.restartInquiries(peer)
 	message := Message{To: protocol.NewPartySet(peer)}
 	for _, target := range c.accepted {
 		if target.isPending() && target.acknowledged.Contains(c.self) && target.envelope.NotAfterMS >= c.clockMS {
-			message.Acknowledgements = append(message.Acknowledgements, target.buildAcknowledgement())
+			message.Acknowledgements = append(message.Acknowledgements, target.buildAcknowledgement(c.self))
 		}
 	}
 	if len(message.Acknowledgements) > 0 {

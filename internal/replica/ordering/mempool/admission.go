@@ -32,7 +32,8 @@ type Verification struct {
 	IsPremature bool
 	// EffectKey is equal for envelopes of which only the first can have an
 	// effect, and empty for an envelope that has no such copies.
-	EffectKey string
+	EffectKey  string
+	Resolution Resolution
 }
 
 // Offer reports the arrival of an unverified envelope from source, which is
@@ -51,9 +52,9 @@ func (c *Core) Offer(envelope *protocol.Envelope, source protocol.PartyID) (bool
 		return false, nil
 	case source != Direct && (target == nil || !target.fetch.asked.Contains(source)):
 		return false, errUnrequested
-	case source == Direct && !c.quotas.hasRoom(envelope, target):
+	case source == Direct && !c.quotas.hasRoom(envelope, false, target):
 		return false, ErrFull
-	case source != Direct && !target.isFinalized() && !c.quotas.hasRoom(envelope, target):
+	case source != Direct && !target.isFinalized() && !c.quotas.hasRoom(envelope, false, target):
 		c.postponeFetch(target, source, ErrFull)
 		return false, ErrFull
 	}
@@ -74,7 +75,7 @@ func (c *Core) AddVerified(envelope *protocol.Envelope, source protocol.PartyID,
 		return err
 	}
 	c.peers[source].overdue = nil
-	c.holdEnvelope(target, envelope, source, verification.EffectKey)
+	c.holdEnvelope(target, envelope, source, verification.EffectKey, verification.Resolution)
 	if target.isPending() {
 		c.unspooled = append(c.unspooled, target)
 	}
@@ -96,7 +97,7 @@ func (c *Core) checkAcceptance(target *entry, envelope *protocol.Envelope, sourc
 		return errShortLived
 	case c.quotas.effects[effect{source, verification.EffectKey}] && !target.hasHonestHolder():
 		return errCopy
-	case !c.quotas.hasRoom(envelope, target):
+	case !c.quotas.hasRoom(envelope, verification.Resolution.isOld(), target):
 		return ErrFull
 	}
 	return nil
@@ -120,19 +121,22 @@ func (c *Core) CanRestore(digest protocol.Digest, notAfterMS uint64) bool {
 
 // Restore adds an envelope of the spool before the first connection. It reports
 // false, and adds nothing, if CanRestore does.
-func (c *Core) Restore(envelope *protocol.Envelope) bool {
+func (c *Core) Restore(envelope *protocol.Envelope, resolution Resolution) bool {
 	if !c.CanRestore(envelope.Digest, envelope.NotAfterMS) {
 		return false
 	}
 	target := c.getEntry(envelope.Digest, len(envelope.Bytes))
-	c.holdEnvelope(target, envelope, c.self, "")
-	target.acknowledged = protocol.NewPartySet(c.self)
+	c.holdEnvelope(target, envelope, c.self, "", resolution)
+	target.isSpooled = true
+	c.acknowledgeIfDue(target)
+	c.unsent = nil // SetConnected sends the acknowledgements.
 	return true
 }
 
-func (c *Core) holdEnvelope(target *entry, envelope *protocol.Envelope, source protocol.PartyID, effectKey string) {
+func (c *Core) holdEnvelope(target *entry, envelope *protocol.Envelope, source protocol.PartyID, effectKey string, resolution Resolution) {
 	target.envelope, target.size, target.source, target.acceptedAt = envelope, len(envelope.Bytes), source, c.now
-	c.quotas.chargeEntry(target, effectKey)
+	c.quotas.chargeEntry(target, resolution.isOld(), effectKey)
+	c.setResolution(target, resolution)
 	c.activations.recordEnvelope(envelope)
 	target.isLate = source != Direct || c.now > target.createdAt+c.getGracePeriod()
 	target.hasLateCopy = target.hasLateCopy || target.isLate
@@ -159,10 +163,8 @@ func (c *Core) TakeUnspooled() []*protocol.Envelope {
 func (c *Core) MarkSpooled(envelopes []*protocol.Envelope) {
 	for _, envelope := range envelopes {
 		if target := c.entries[envelope.Digest]; target != nil && target.envelope != nil && target.isPending() {
-			target.addHolder(c.self, c.now)
-			c.unsent = append(c.unsent, target.buildAcknowledgement())
-			c.hasPayloadChange = c.hasPayloadChange || target.isProposed
-			c.updateReadiness(target)
+			target.isSpooled = true
+			c.acknowledgeIfDue(target)
 		}
 	}
 }

@@ -18,8 +18,8 @@ type chain struct {
 	queue         []queuedBlock
 	height        uint64
 	envelopeCount int
-	// deliveredCount is the number of queued blocks that an Output has had.
-	deliveredCount int
+	// The envelopes of the first completeCount queued blocks are held, and an Output has had the first deliveredCount.
+	completeCount, deliveredCount int
 	// endOffset is the offset of the next block.
 	endOffset int
 	// rangeHeight and rangePosition are the first envelope that TakeRange has not visited.
@@ -68,6 +68,9 @@ func (c *Core) AddFinalized(blocks []protocol.FinalizedBlock) {
 			target := c.getEntry(ref.Digest, int(ref.Size))
 			target.height, target.size, target.fetch.retryAt = ch.height, int(ref.Size), 0
 			entries[position] = target
+			if !target.isResolved {
+				c.reportHolders(target, protocol.AllParties)
+			}
 		}
 		ch.queue = append(ch.queue, queuedBlock{finalized, entries, ch.endOffset})
 		ch.endOffset += max(size, minQueryCost)
@@ -82,9 +85,13 @@ func (c *Core) GetChainStatus() (height uint64, hasRoom bool) {
 }
 
 func (c *Core) deliverBlocks() {
-	for ch := &c.chain; ch.deliveredCount < len(ch.queue); ch.deliveredCount++ {
+	ch := &c.chain
+	for ch.completeCount < len(ch.queue) && !slices.ContainsFunc(ch.queue[ch.completeCount].entries, func(target *entry) bool { return target.envelope == nil }) {
+		ch.completeCount++
+	}
+	for ; ch.deliveredCount < ch.completeCount; ch.deliveredCount++ {
 		next := ch.queue[ch.deliveredCount]
-		if slices.ContainsFunc(next.entries, func(target *entry) bool { return target.envelope == nil }) {
+		if slices.ContainsFunc(next.entries, func(target *entry) bool { return !target.isResolved }) {
 			return
 		}
 		c.output.Blocks = append(c.output.Blocks, next.FinalizedBlock)
@@ -99,6 +106,7 @@ func (c *Core) MarkApplied() (removed []protocol.Digest) {
 	block, entries := ch.queue[0].Block, ch.queue[0].entries
 	ch.queue[0] = queuedBlock{}
 	ch.queue, ch.appliedTimeMS = ch.queue[1:], block.TimestampMS
+	ch.completeCount--
 	ch.deliveredCount--
 	ch.envelopeCount -= len(entries)
 	for len(ch.appliedOrder) > 0 && ch.applied[ch.appliedOrder[0]].notAfterMS < ch.appliedTimeMS {

@@ -8,6 +8,9 @@
 // to the spool and acknowledges it to all. Five acknowledgements make it ready.
 // Three of those five are honest, so an envelope that is ready at one honest
 // replica is fetched, accepted and ready at all of them.
+//
+// resolution.go and provisional.go say what else the acknowledgement of a joiner,
+// and that of an envelope with old entries, wait for.
 package mempool
 
 import (
@@ -16,6 +19,7 @@ import (
 
 	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/matches"
 )
 
 // instant is the time since the Core was created.
@@ -37,7 +41,7 @@ type Config struct {
 	GetActivatedVersion func(*protocol.Envelope) uint8
 }
 
-// Acknowledgement states that its sender has accepted an envelope and holds it durably.
+// Acknowledgement states that its sender has accepted and resolved an envelope, and holds it durably.
 type Acknowledgement struct {
 	Digest protocol.Digest
 	Size   uint32
@@ -46,6 +50,8 @@ type Acknowledgement struct {
 	// IsLate is true if the sender got the envelope from a peer, or more than a grace
 	// period after its digest.
 	IsLate bool
+	// IsProvisional is true if the sender does not vote for the envelope before a second acknowledgement.
+	IsProvisional bool
 }
 
 // Query asks for one envelope. Height is that of its finalized block, or 0.
@@ -59,6 +65,7 @@ type Message struct {
 	To               protocol.PartySet
 	Acknowledgements []Acknowledgement
 	Queries          []Query
+	MatchQueries     []matches.Query
 	// Absent are queried envelopes that the sender lacks. Only the host sends them.
 	Absent []protocol.Digest
 }
@@ -66,8 +73,9 @@ type Message struct {
 // Output is the work that the host must carry out.
 type Output struct {
 	Messages []Message
-	// Blocks continues the finalized chain with blocks whose envelopes are all held.
-	Blocks []protocol.FinalizedBlock
+	// Blocks continues the finalized chain with blocks whose envelopes are all held and resolved.
+	Blocks   []protocol.FinalizedBlock
+	Supplies []Supply
 	// Deadline is the time at which the host must call TakeOutput again, or zero.
 	Deadline time.Time
 }
@@ -93,8 +101,9 @@ type entry struct {
 	// size is exact once the envelope is held or finalized. Until then it is the
 	// smallest that a peer has stated.
 	size int
-	// acknowledged includes this party once the envelope is in the spool.
-	acknowledged protocol.PartySet
+	// acknowledged includes this party once the envelope is spooled and resolved. Those of
+	// its parties that are in provisional too have not sent a final acknowledgement.
+	acknowledged, provisional protocol.PartySet
 	// claims holds what each peer has acknowledged while the envelope was missing.
 	// provenClaim is zero until three of them are equal.
 	claims      [protocol.PartyCount]claim
@@ -108,10 +117,14 @@ type entry struct {
 	source     protocol.PartyID
 	effectKey  string
 	acceptedAt instant
-	// quorumAt is the time of the fifth acknowledgement, and readyAt the time from which
-	// the envelope is held too. Each is never until then.
-	quorumAt, readyAt instant
+	// quorumAt is the time of the fifth final acknowledgement, readyAt the time from which
+	// the envelope is held too, and pacedAt when the pacer got it. Each is never until then.
+	quorumAt, readyAt, pacedAt instant
+	// inquiry is nil unless the peers are being asked for the envelope's matches.
+	inquiry       *inquiry
+	oldChunkCount int
 
+	isSpooled, isAnswered, isResolved                            bool
 	isVerifying, isProposed, isProven, isMissingReady, isRemoved bool
 	// isLate is the IsLate of this party's acknowledgement, and hasLateCopy that of any.
 	isLate, hasLateCopy bool
@@ -142,9 +155,10 @@ type Core struct {
 	// hasPayloadChange is true if an answer of consensus.Payloads may have changed.
 	hasPayloadChange bool
 
-	network   Network
-	connected protocol.PartySet
-	peers     [protocol.PartyCount + 1]peer
+	network                  Network
+	connected, everConnected protocol.PartySet
+	minPeerCount             int
+	peers                    [protocol.PartyCount + 1]peer
 
 	entries map[protocol.Digest]*entry
 	// accepted and ready are in the order of acceptedAt and of readyAt. Like
@@ -166,10 +180,15 @@ type Core struct {
 	checkedProposals []checkedProposal
 	// branches has the most recently used one last.
 	branches []*branch
+	// inquiries may still list entries without an inquiry. None is due before inquiryRetryAt.
+	inquiries      []*entry
+	inquiryRetryAt instant
+	provenAnswers  []matches.Answer
+	pacer          pacer
 
-	// These pace HasWork, IsQuorumFetching, fetchFinalized, fetchProposed, fetchProven and prunePending.
-	workScan, quorumScan, finalizedScan, proposedScan, provenScan, pruningScan scanBudget
-	isWorkScanPostponed, wasQuorumFetching                                     bool
+	// These pace HasWork, IsQuorumFetching, fetchFinalized, fetchProposed, fetchProven, prunePending and repeatMatchQueries.
+	workScan, quorumScan, finalizedScan, proposedScan, provenScan, pruningScan, inquiryScan scanBudget
+	isWorkScanPostponed, wasQuorumFetching                                                  bool
 	// visitCount counts the entries that scans have visited, so that tests can bound the work.
 	visitCount int
 
@@ -182,10 +201,10 @@ type Core struct {
 func New(config Config, now time.Time) *Core {
 	c := &Core{
 		self: config.Self, wasApplied: config.WasApplied, start: now,
-		acknowledgedAt: -never, suspectedAt: -never,
+		acknowledgedAt: -never, suspectedAt: -never, inquiryRetryAt: never,
 		lateCopy: lateCopy{arrivedAt: -never}, finalizedCopy: lateCopy{arrivedAt: -never},
 		workScan: newScanBudget(), quorumScan: newScanBudget(), finalizedScan: newScanBudget(),
-		proposedScan: newScanBudget(), provenScan: newScanBudget(), pruningScan: newScanBudget(),
+		proposedScan: newScanBudget(), provenScan: newScanBudget(), pruningScan: newScanBudget(), inquiryScan: newScanBudget(),
 		entries:     make(map[protocol.Digest]*entry),
 		quotas:      quotas{accounts: make(map[accountKey]*account), effects: make(map[effect]bool)},
 		activations: activations{getVersion: config.GetActivatedVersion, versions: make(map[protocol.Digest]uint8)},
@@ -208,6 +227,7 @@ func (c *Core) SetTime(now time.Time) {
 	if c.isWorkScanPostponed && c.now >= c.workScan.resumeAt {
 		c.isWorkScanPostponed, c.hasPayloadChange = false, true
 	}
+	c.advancePacer()
 }
 
 // SetNetwork replaces the knowledge of the other parties.
@@ -226,8 +246,10 @@ func (c *Core) TakeOutput() Output {
 	if c.isWorkScanPostponed {
 		c.deadline = c.workScan.resumeAt
 	}
+	c.advancePacer()
 	c.deliverBlocks()
 	c.flushAcknowledgements()
+	c.repeatMatchQueries()
 	c.fetchMissing()
 	output := c.output
 	c.output = Output{}
@@ -256,7 +278,7 @@ func (c *Core) hasReached(at instant) bool {
 func (c *Core) getEntry(digest protocol.Digest, size int) *entry {
 	target := c.entries[digest]
 	if target == nil {
-		target = &entry{digest: digest, createdAt: c.now, size: size, quorumAt: never, readyAt: never}
+		target = &entry{digest: digest, createdAt: c.now, size: size, quorumAt: never, readyAt: never, pacedAt: never}
 		c.entries[digest] = target
 	}
 	return target
@@ -264,7 +286,7 @@ func (c *Core) getEntry(digest protocol.Digest, size int) *entry {
 
 func (c *Core) removeEntry(target *entry) {
 	delete(c.entries, target.digest)
-	target.isRemoved = true
+	target.isRemoved, target.inquiry = true, nil
 	if target.envelope != nil {
 		c.quotas.releaseEntry(target)
 		delete(c.activations.versions, target.digest)

@@ -101,9 +101,9 @@ func (c *Core) fetchMissing() {
 		}
 	}
 	for id := protocol.PartyID(1); id.IsValid(); id++ {
-		if p := &c.peers[id]; len(p.unsent) > 0 {
-			c.output.Messages = append(c.output.Messages, Message{To: protocol.NewPartySet(id), Queries: p.unsent})
-			p.unsent = nil
+		if p := &c.peers[id]; len(p.unsent)+len(p.unsentMatchQueries) > 0 {
+			c.output.Messages = append(c.output.Messages, Message{To: protocol.NewPartySet(id), Queries: p.unsent, MatchQueries: p.unsentMatchQueries})
+			p.unsent, p.unsentMatchQueries = nil, nil
 		}
 	}
 }
@@ -111,7 +111,7 @@ func (c *Core) fetchMissing() {
 // fetchFinalized fetches by digest for the incomplete blocks. Their envelopes may be
 // only in two spools, from which no range can be served.
 func (c *Core) fetchFinalized() {
-	if c.chain.deliveredCount == len(c.chain.queue) || !c.hasReached(c.finalizedScan.resumeAt) {
+	if c.chain.completeCount == len(c.chain.queue) || !c.hasReached(c.finalizedScan.resumeAt) {
 		return
 	}
 	for _, queued := range c.listQueriedBlocks() {
@@ -130,7 +130,7 @@ func (c *Core) fetchFinalized() {
 // listQueriedBlocks returns the incomplete blocks of the lookahead. While ranges are
 // open, it leaves to them the blocks beyond the head.
 func (c *Core) listQueriedBlocks() []queuedBlock {
-	queue, begin := c.chain.queue, c.chain.deliveredCount
+	queue, begin := c.chain.queue, c.chain.completeCount
 	end := begin
 	for ; end < len(queue) && c.isInLookahead(end); end++ {
 		if c.chain.openRangeCount > 0 && c.isBeyondHead(queue[end]) {
@@ -142,7 +142,7 @@ func (c *Core) listQueriedBlocks() []queuedBlock {
 
 // isBeyondHead reports whether queued starts at least headBytes after the first incomplete block.
 func (c *Core) isBeyondHead(queued queuedBlock) bool {
-	return queued.offset >= c.chain.queue[c.chain.deliveredCount].offset+headBytes
+	return queued.offset >= c.chain.queue[c.chain.completeCount].offset+headBytes
 }
 
 // canQueryBeyondHead reports whether all open queries are with answering peers, and such a peer

@@ -120,7 +120,7 @@ func TestNegativeAnswersLeadToTheOnlyHolderWithoutATimeout(t *testing.T) {
 	c.cores[7].SetNetwork(Network{RoundTrip: roundTrip, Reachable: protocol.AllParties, IsBehind: true})
 	for height := range uint64(20) {
 		envelope := c.createEnvelope("a", 100)
-		c.cores[1].Restore(envelope)
+		c.cores[1].Restore(envelope, Resolution{})
 		c.cores[7].AddFinalized([]protocol.FinalizedBlock{{Block: c.createBlock(height+1, envelope)}})
 	}
 	c.advanceTime(6 * roundTrip)
@@ -267,8 +267,8 @@ func TestFalseAcknowledgementsAreBoundedAndDelayNoOtherFetch(t *testing.T) {
 func TestReconnectionRepeatsAcknowledgementsOfRestoredEnvelopes(t *testing.T) {
 	c := newCluster(t)
 	envelope := c.createEnvelope("a", 100)
-	requireEqual(t, "first Restore", c.cores[1].Restore(envelope), true)
-	requireEqual(t, "second Restore", c.cores[1].Restore(envelope), false)
+	requireEqual(t, "first Restore", c.cores[1].Restore(envelope, Resolution{}), true)
+	requireEqual(t, "second Restore", c.cores[1].Restore(envelope, Resolution{}), false)
 	c.cores[1].SetConnected(2, true)
 	c.advanceTime(time.Second)
 	requireEqual(t, "ready parties", c.listReady(envelope), protocol.AllParties)
@@ -314,7 +314,7 @@ func TestHolderIsAskedAsSoonAsItReconnects(t *testing.T) {
 			c := newCluster(t)
 			c.withoutStore = protocol.AllParties
 			core, envelope := c.cores[7], c.createEnvelope("a", 100)
-			c.cores[3].Restore(envelope)
+			c.cores[3].Restore(envelope, Resolution{})
 			for _, id := range []protocol.PartyID{3, 4, 5, 6} {
 				core.SetConnected(id, false)
 			}

@@ -54,7 +54,7 @@ func (c *Core) addClaim(from protocol.PartyID, target *entry, received claim) {
 	if matchCount >= protocol.WeakQuorum && received.notAfterMS != 0 {
 		target.provenClaim = received
 	}
-	if target.provenClaim.notAfterMS == 0 || target.acknowledged.Count() < protocol.Quorum || target.isMissingReady {
+	if target.provenClaim.notAfterMS == 0 || target.getFinalHolders().Count() < protocol.Quorum || target.isMissingReady {
 		return
 	}
 	c.missingReady = append(c.missingReady, candidate{target, target.provenClaim})
@@ -73,7 +73,7 @@ func (c *Core) isValidOnAllClocks(envelope *protocol.Envelope) bool {
 }
 
 // listProposable returns the envelopes that a child of ancestors may have at timestampMS:
-// first the ready ones, then the direct ones within their budget. byteLimit is the
+// first the ready ones, then the direct ones that are resolved and not old, within their budget. byteLimit is the
 // size for that block.
 func (c *Core) listProposable(ancestors []*protocol.Block, timestampMS uint64) (proposable []candidate, byteLimit int) {
 	included := c.getBranch(ancestors).included
@@ -91,7 +91,7 @@ func (c *Core) listProposable(ancestors []*protocol.Block, timestampMS uint64) (
 			}
 		case included[target.digest]:
 			unacknowledgedBytes += target.size
-		case slices.Contains(overdue, target.account):
+		case !target.isResolved || target.oldChunkCount > 0 || slices.Contains(overdue, target.account):
 		case c.now > target.acceptedAt+overdueGracePeriods*c.getGracePeriod():
 			overdue = append(overdue, target.account)
 		case target.source == Direct && target.envelope.Kind.HasSubmitter() && c.now >= target.account.penalizedUntil &&
@@ -172,7 +172,7 @@ type checkedProposal struct {
 	block *protocol.Block
 	// isWellFormed is the result of addProposal.
 	isWellFormed bool
-	// validCount is the number of leading envelopes that are spooled and valid in block.
+	// validCount is the number of leading envelopes that this party has finally acknowledged, and that are valid in block.
 	validCount int
 }
 
@@ -192,7 +192,7 @@ func (c *Core) CheckPayload(ancestors []*protocol.Block, block *protocol.Block, 
 		c.visitCount++
 		ref := block.Envelopes[checked.validCount]
 		target := c.entries[ref.Digest]
-		if target == nil || !target.acknowledged.Contains(c.self) {
+		if target == nil || !target.getFinalHolders().Contains(c.self) {
 			return protocol.BlockPending
 		}
 		if target.size != int(ref.Size) || !target.envelope.IsValidAt(block.TimestampMS) {
@@ -249,7 +249,7 @@ func (c *Core) IsQuorumFetching(firstView uint64, dueAt time.Time) bool {
 		c.chargeScan(&c.quorumScan, len(checked.block.Envelopes))
 		for _, ref := range checked.block.Envelopes {
 			if target := c.entries[ref.Digest]; target != nil && target.isPending() && target.quorumAt <= maxQuorumAt {
-				holders &= target.acknowledged
+				holders &= target.getFinalHolders()
 			}
 		}
 	}

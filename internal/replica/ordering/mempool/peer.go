@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/matches"
 )
 
 const (
@@ -29,10 +30,11 @@ const (
 // peer is the state of fetching from one peer.
 type peer struct {
 	// placeholders lists, oldest first, what the peer acknowledged before it was held.
-	placeholders    []*entry
-	placeholderScan scanBudget
-	queries         []openQuery
-	unsent          []Query
+	placeholders       []*entry
+	placeholderScan    scanBudget
+	queries            []openQuery
+	unsent             []Query
+	unsentMatchQueries []matches.Query
 	// openBytes is the total cost of queries.
 	openBytes  int
 	answeredAt instant

@@ -15,18 +15,24 @@ const (
 	// From maxAccountEnvelopes held envelopes on, an account gets room only for those that
 	// peers have acknowledged. A client at the block rate needs 40 s to reach it.
 	maxAccountEnvelopes = 4096
+	// maxOldAccountBytes bounds an account of old envelopes, which stay until they expire while the archives are down.
+	maxOldAccountBytes = 12 << 20
 )
 
-// accountKey is a submitter, or the kind of an envelope that has no submitter.
+// accountKey is a submitter, or the kind of an envelope that has no submitter. A submitter's
+// old envelopes have a second account, so that their quota, penalty and turn affect no other.
 type accountKey struct {
 	submitterID string
 	kind        protocol.EnvelopeKind
+	isOld       bool
 }
 
 // account is created for an accepted envelope only, so governance bounds their number.
 type account struct {
 	usedBytes, envelopeCount int
 	penalty
+	// waiting has the envelopes that the pacer has not taken, oldest first.
+	waiting []*entry
 }
 
 func (a *account) getExcessBytes() int { return max(a.usedBytes-capacityBytes/2, 0) }
@@ -49,9 +55,9 @@ type quotas struct {
 	excessBytes int
 }
 
-func getAccountKey(envelope *protocol.Envelope) accountKey {
+func getAccountKey(envelope *protocol.Envelope, isOld bool) accountKey {
 	if envelope.Kind.HasSubmitter() {
-		return accountKey{submitterID: envelope.SubmitterID}
+		return accountKey{submitterID: envelope.SubmitterID, isOld: isOld}
 	}
 	return accountKey{kind: envelope.Kind}
 }
@@ -64,10 +70,10 @@ func computeCost(envelope *protocol.Envelope) int {
 // converge on equal shares and always leave room for a quiet one. An envelope
 // that peers have accepted gets more room, since their pools never fill at quite
 // the same moment. target is the envelope's entry, or nil.
-func (q *quotas) hasRoom(envelope *protocol.Envelope, target *entry) bool {
+func (q *quotas) hasRoom(envelope *protocol.Envelope, isOld bool, target *entry) bool {
 	neededBytes := q.usedBytes + computeCost(envelope)
 	var owner account
-	if existing := q.accounts[getAccountKey(envelope)]; existing != nil {
+	if existing := q.accounts[getAccountKey(envelope, isOld)]; existing != nil {
 		owner = *existing
 	}
 	neededBytes += owner.usedBytes
@@ -77,6 +83,9 @@ func (q *quotas) hasRoom(envelope *protocol.Envelope, target *entry) bool {
 	if target != nil && target.hasHonestHolder() {
 		return true
 	}
+	if isOld && owner.usedBytes >= maxOldAccountBytes {
+		return false
+	}
 	neededBytes -= q.excessBytes - owner.getExcessBytes()
 	if target != nil && target.acknowledged != 0 {
 		return neededBytes <= capacityBytes*3/2 && owner.envelopeCount < maxAccountEnvelopes*3/2
@@ -84,8 +93,8 @@ func (q *quotas) hasRoom(envelope *protocol.Envelope, target *entry) bool {
 	return neededBytes <= capacityBytes && owner.envelopeCount < maxAccountEnvelopes
 }
 
-func (q *quotas) chargeEntry(target *entry, effectKey string) {
-	key := getAccountKey(target.envelope)
+func (q *quotas) chargeEntry(target *entry, isOld bool, effectKey string) {
+	key := getAccountKey(target.envelope, isOld)
 	if q.accounts[key] == nil {
 		q.accounts[key] = &account{penalty: newPenalty()}
 	}

@@ -47,14 +47,14 @@ func (c *Core) GetOpenRangeCount() int { return c.chain.openRangeCount }
 
 func (c *Core) cutRange() (locations []protocol.EnvelopeLocation) {
 	ch := &c.chain
-	if ch.deliveredCount == len(ch.queue) {
+	if ch.completeCount == len(ch.queue) {
 		return nil
 	}
-	incomplete := ch.queue[ch.deliveredCount]
+	incomplete := ch.queue[ch.completeCount]
 	// The ranges of a catch-up continue to its end.
 	isContinued := ch.rangeHeight > incomplete.Block.Height && c.network.IsBehind
 	// A party that is not behind may be about to get a large new block from its submitter.
-	isBacklog := ch.endOffset-incomplete.offset > headBytes && (c.network.IsBehind || len(ch.queue)-ch.deliveredCount > maxLiveBlocks)
+	isBacklog := ch.endOffset-incomplete.offset > headBytes && (c.network.IsBehind || len(ch.queue)-ch.completeCount > maxLiveBlocks)
 	if !isContinued && !isBacklog {
 		return nil
 	}
@@ -86,12 +86,12 @@ func (c *Core) cutRange() (locations []protocol.EnvelopeLocation) {
 
 // AddFetched holds an envelope of a range until MarkApplied returns its digest. It
 // returns false if the envelope has arrived in another way.
-func (c *Core) AddFetched(envelope *protocol.Envelope) bool {
+func (c *Core) AddFetched(envelope *protocol.Envelope, resolution Resolution) bool {
 	target := c.entries[envelope.Digest]
 	if target == nil || !target.isFinalized() || target.envelope != nil || target.isVerifying {
 		return false
 	}
-	c.holdEnvelope(target, envelope, c.self, "")
+	c.holdEnvelope(target, envelope, c.self, "", resolution)
 	return true
 }
 

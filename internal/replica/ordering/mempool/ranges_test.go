@@ -34,8 +34,8 @@ func TestRangesSplitLargeBlocksAndStayWithinTheLookahead(t *testing.T) {
 			for _, location := range locations {
 				requireEqual(t, "height", location.Height, uint64(fetchedCount/envelopeCount+1))
 				requireEqual(t, "position", location.Position, fetchedCount%envelopeCount)
-				requireEqual(t, "first AddFetched", core.AddFetched(c.envelopes[location.Digest]), true)
-				requireEqual(t, "second AddFetched", core.AddFetched(c.envelopes[location.Digest]), false)
+				requireEqual(t, "first AddFetched", core.AddFetched(c.envelopes[location.Digest], Resolution{}), true)
+				requireEqual(t, "second AddFetched", core.AddFetched(c.envelopes[location.Digest], Resolution{}), false)
 				fetchedCount++
 			}
 		}

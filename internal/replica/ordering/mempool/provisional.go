@@ -1,0 +1,95 @@
+package mempool
+
+import (
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// The acknowledgement of an old envelope is provisional at first. It tells the peers to fetch the
+// envelope and its old chunks, but counts neither towards readiness nor for this party's vote. So a party
+// with a slow archive has those chunks before a block needs them, whatever the leader does.
+//
+// The acknowledgement becomes final once all seven parties hold the chunks, once this party has waited
+// for them, or once three have sent a final one, of which one is honest. The last rule makes an envelope
+// that is ready at one honest party ready at all, however their waits differ.
+
+const (
+	// The wait is provisionalGracePeriods from the fifth acknowledgement, in which a peer fetches the envelope, and
+	// then timePerOldChunk for each chunk. That is 11 Mbit/s, so a party that was away fetches them within the return bound.
+	provisionalGracePeriods = 2
+	timePerOldChunk         = time.Millisecond
+)
+
+// pacer waits for one old envelope at a time, because their chunks share the links. It serves the submitters in turn.
+type pacer struct {
+	// turns has the accounts whose list of waiting envelopes is not empty.
+	turns []*account
+	// current is the envelope whose wait ends at dueAt, or nil.
+	current *entry
+	dueAt   instant
+}
+
+// getFinalHolders returns the parties whose acknowledgement is not provisional.
+func (e *entry) getFinalHolders() protocol.PartySet { return e.acknowledged &^ e.provisional }
+
+// mayEndWait reports whether the acknowledgement of an old envelope can be final without the pacer.
+func (e *entry) mayEndWait(self protocol.PartyID) bool {
+	return e.acknowledged.With(self) == protocol.AllParties || e.getFinalHolders().Count() >= protocol.WeakQuorum
+}
+
+func (c *Core) isProvisional(target *entry) bool {
+	return target.isPending() && target.provisional.Contains(c.self)
+}
+
+// updateProvisional is called for a held, pending entry that may have a new acknowledgement.
+func (c *Core) updateProvisional(target *entry) {
+	switch {
+	case !c.isProvisional(target):
+	case target.mayEndWait(c.self):
+		c.sendAcknowledgement(target, false)
+	case target.acknowledged.Count() >= protocol.Quorum && target.pacedAt == never:
+		if len(target.account.waiting) == 0 {
+			c.pacer.turns = append(c.pacer.turns, target.account)
+		}
+		target.pacedAt, target.account.waiting = c.now, append(target.account.waiting, target)
+	}
+}
+
+// advancePacer makes final the acknowledgements whose wait has ended.
+func (c *Core) advancePacer() {
+	for p := &c.pacer; ; {
+		freeAt := c.now
+		if p.current != nil && c.isProvisional(p.current) {
+			if !c.hasReached(p.dueAt) {
+				return
+			}
+			c.sendAcknowledgement(p.current, false)
+			freeAt = p.dueAt
+		}
+		if p.current = c.takeWaiting(); p.current == nil {
+			return
+		}
+		p.dueAt = max(freeAt, p.current.pacedAt+provisionalGracePeriods*c.getGracePeriod()) + time.Duration(p.current.oldChunkCount)*timePerOldChunk
+	}
+}
+
+// takeWaiting returns the oldest envelope of the account whose turn it is, or nil.
+func (c *Core) takeWaiting() *entry {
+	for p := &c.pacer; len(p.turns) > 0; {
+		owner := p.turns[0]
+		next := owner.waiting[0]
+		owner.waiting = owner.waiting[1:]
+		isNeeded := c.isProvisional(next) && next.envelope.NotAfterMS >= c.clockMS
+		if isNeeded || len(owner.waiting) == 0 {
+			p.turns = p.turns[1:]
+		}
+		if isNeeded && len(owner.waiting) > 0 {
+			p.turns = append(p.turns, owner)
+		}
+		if isNeeded {
+			return next
+		}
+	}
+	return nil
+}

@@ -1,0 +1,173 @@
+// Package resolver does the work that an envelope needs before it may be acknowledged or applied, if this
+// party's own disk does not suffice: it takes a joiner's answers, and fetches old entries. It also answers
+// the joiners. Whom to ask, and which answer counts, is decided in package mempool.
+// See docs/design/resolution.md.
+package resolver
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/purlane/custody/internal/network/health"
+	"github.com/purlane/custody/internal/platform/wait"
+	"github.com/purlane/custody/internal/replica/matches"
+	"github.com/purlane/custody/internal/replica/ordering/mempool"
+	"github.com/purlane/custody/internal/replica/state"
+	"github.com/purlane/custody/internal/replica/storage"
+)
+
+const (
+	// maxSubmitterReads bounds one submitter's part of the queue for the archive, so the submitters take turns.
+	maxSubmitterReads = 64
+	maxRetryDelay     = time.Second
+)
+
+// Resolver is safe for concurrent use.
+type Resolver struct {
+	store   *storage.Store
+	machine *state.Machine
+	// submitterReads maps the ID of each submitter with an accepted envelope to its *semaphore.Weighted.
+	submitterReads sync.Map
+}
+
+// New returns a resolver for the envelopes that machine prepares.
+func New(store *storage.Store, machine *state.Machine) *Resolver {
+	return &Resolver{store: store, machine: machine}
+}
+
+// Inspect returns what the search on this party's disk has found so far, and the envelope's old positions.
+// It waits for that search, but for no peer, archive or repair.
+func (r *Resolver) Inspect(prepared *state.Prepared) (resolution mempool.Resolution, oldPositions []uint32) {
+	found := r.inspectProbe(prepared)
+	resolution = mempool.Resolution{NeedsEntries: found.UnreadCount > 0, OldChunkCount: found.OldChunkCount}
+	if found.Prefix.Size > 0 {
+		resolution.Question = &matches.Question{Prefix: found.Prefix, Digest: prepared.Envelope.Digest, KeysDigest: found.KeysDigest}
+	}
+	return resolution, r.machine.ListRequestPositions(prepared, found.OldPositions)
+}
+
+func (r *Resolver) inspectProbe(prepared *state.Prepared) storage.ProbeState {
+	probe := r.machine.GetProbe(prepared)
+	if probe == nil {
+		return storage.ProbeState{}
+	}
+	return r.store.InspectProbe(probe, prepared.Envelope.NotAfterMS)
+}
+
+// Task resolves one envelope. Its methods other than Run do not block.
+type Task struct {
+	resolver *Resolver
+	prepared *state.Prepared
+	answers  chan matches.Answer
+	// supplySignal follows each change of supply, which is nil until a peer claims to hold the entries.
+	supply       atomic.Pointer[mempool.Supply]
+	supplySignal chan struct{}
+}
+
+// NewTask returns a task that does nothing before Run.
+func (r *Resolver) NewTask(prepared *state.Prepared) *Task {
+	return &Task{resolver: r, prepared: prepared, answers: make(chan matches.Answer, 1), supplySignal: make(chan struct{}, 1)}
+}
+
+// AddAnswer takes the envelope's element of mempool.Core.TakeProvenAnswers.
+func (t *Task) AddAnswer(answer matches.Answer) {
+	select {
+	case t.answers <- answer:
+	default:
+	}
+}
+
+// AddSupply takes an element of mempool.Output.Supplies.
+func (t *Task) AddSupply(supply mempool.Supply) {
+	t.supply.Store(&supply)
+	wait.SendSignal(t.supplySignal)
+}
+
+// Run returns once the envelope is resolved or ctx has ended. It calls report with each Resolution
+// that the mempool needs after known, the one that it has.
+func (t *Task) Run(ctx context.Context, known mempool.Resolution, report func(mempool.Resolution)) {
+	store := t.resolver.store
+	for isAsking := known.Question != nil; ctx.Err() == nil; {
+		resolution, _ := t.resolver.Inspect(t.prepared)
+		switch {
+		case resolution.IsResolved():
+			report(resolution)
+			return
+		case resolution.NeedsEntries:
+			t.fetchEntries(ctx)
+		case !isAsking:
+			report(resolution)
+			isAsking = true
+		default:
+			select {
+			case answer := <-t.answers:
+				store.AddAnswer(t.resolver.machine.GetProbe(t.prepared), answer)
+			case <-store.GetIndexCompleted():
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// fetchEntries uses the own archive and the peers at the same time, until one has supplied the entries.
+func (t *Task) fetchEntries(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	var fetchers sync.WaitGroup
+	for _, fetch := range []func(context.Context){t.fetchFromArchive, t.fetchFromPeers} {
+		fetchers.Go(func() {
+			fetch(ctx)
+			cancel()
+		})
+	}
+	fetchers.Wait()
+	cancel()
+}
+
+// attemptFetch reports whether the envelope needs no further entry now.
+func (t *Task) attemptFetch(ctx context.Context, reach storage.Reach) bool {
+	// The store reports its own failures, and every other error ends with a later attempt.
+	_ = t.resolver.store.CompleteProbe(ctx, t.resolver.machine.GetProbe(t.prepared), t.prepared.Envelope.NotAfterMS, reach)
+	return t.resolver.inspectProbe(t.prepared).UnreadCount == 0
+}
+
+// fetchFromArchive also finds the entries once damaged data has been repaired.
+func (t *Task) fetchFromArchive(ctx context.Context) {
+	stored, _ := t.resolver.submitterReads.LoadOrStore(t.prepared.Envelope.SubmitterID, semaphore.NewWeighted(maxSubmitterReads))
+	permits := stored.(*semaphore.Weighted)
+	for backoff := (wait.Backoff{Min: health.MinRetryDelay, Max: maxRetryDelay}); ; {
+		readCount := int64(min(t.resolver.inspectProbe(t.prepared).UnreadCount, maxSubmitterReads))
+		if permits.Acquire(ctx, readCount) != nil {
+			return
+		}
+		isDone := t.attemptFetch(ctx, storage.ReachOwnArchive)
+		permits.Release(readCount)
+		if isDone || backoff.Sleep(ctx) != nil {
+			return
+		}
+	}
+}
+
+// fetchFromPeers asks for the chunks on the peers' disks, after each acknowledgement. Only a finalized envelope may make
+// a peer wait for its archive: that peer's other answers queue behind it, and it resolves a pending envelope by itself.
+func (t *Task) fetchFromPeers(ctx context.Context) {
+	var retry <-chan time.Time
+	for backoff := (wait.Backoff{Min: health.MinRetryDelay, Max: maxRetryDelay}); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-t.supplySignal:
+		case <-retry:
+		}
+		supply := t.supply.Load()
+		if t.attemptFetch(ctx, storage.ReachHolders) || supply.IsFinalized && t.attemptFetch(ctx, storage.ReachIntake) {
+			return
+		}
+		if supply.HasHonestHolder {
+			retry = time.After(backoff.NextDelay())
+		}
+	}
+}

@@ -1,0 +1,145 @@
+package storage
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/matches"
+	"github.com/purlane/custody/receipt"
+)
+
+// A probe is resolved once ResolveProbe needs neither a peer nor the archive for it. These
+// methods bring a probe to that state, and answer the questions of joiners.
+
+// OldEntryAge is the age from which an entry is old for an envelope, measured at the envelope's
+// not_after. So all parties agree on it. None deletes a younger chunk.
+const OldEntryAge = 24 * time.Hour
+
+// ProbeState is the progress of a probe. The zero value is a resolved one without old entries.
+type ProbeState struct {
+	// Prefix is not empty if the peers must state the matches in it. The question needs KeysDigest.
+	Prefix     matches.Prefix
+	KeysDigest protocol.Digest
+	// UnreadCount is positive if CompleteProbe must fetch about that many entries, or repeat a failed search.
+	UnreadCount int
+	// OldChunkCount is the number of chunks with an old match. It is 0 before block version 5.
+	OldChunkCount int
+	// OldPositions has, in no order, the IDs with an old match or with a candidate that must be fetched.
+	OldPositions []int
+}
+
+// IsResolved reports whether the probe needs neither an answer nor CompleteProbe.
+func (s *ProbeState) IsResolved() bool { return s.Prefix.Size == 0 && s.UnreadCount == 0 }
+
+// InspectProbe returns the state of the probe of an envelope with notAfterMS. It waits for
+// the first search, which reads only this party's disk.
+func (x *requestIndex) InspectProbe(probe *Probe, notAfterMS uint64) (state ProbeState) {
+	probe.running.Wait()
+	found := probe.findings.Load()
+	if found == nil {
+		return ProbeState{UnreadCount: 1}
+	}
+	if found.begin > 0 {
+		size, root := x.GetUnindexedPrefix()
+		if size == 0 {
+			return ProbeState{UnreadCount: 1}
+		}
+		return ProbeState{Prefix: matches.Prefix{Size: size, Root: root}, KeysDigest: probe.getKeysDigest()}
+	}
+	state.UnreadCount = len(found.candidates) + len(found.stated)
+	if x.canonicalKeysBegin.Load() == 0 {
+		return state
+	}
+	var oldChunks []uint64
+	for _, match := range found.matches {
+		if _, timestampMS, _ := receipt.ParseEntryHeader(match.Entry); timestampMS+uint64(OldEntryAge.Milliseconds()) < notAfterMS {
+			oldChunks, state.OldPositions = append(oldChunks, match.Index/fanOut), append(state.OldPositions, probe.getIDPosition(match.Position))
+		}
+	}
+	for _, candidate := range found.candidates {
+		if !x.log.isEntryHeldLocally(candidate.Index) {
+			state.OldPositions = append(state.OldPositions, probe.getIDPosition(candidate.Position))
+		}
+	}
+	slices.Sort(oldChunks)
+	state.OldChunkCount = len(slices.Compact(oldChunks))
+	return state
+}
+
+// AddAnswer takes an answer that three peers have given to the question that InspectProbe has described.
+// It ignores one for another prefix or other keys.
+func (x *requestIndex) AddAnswer(probe *Probe, answer matches.Answer) {
+	size, root := x.GetUnindexedPrefix()
+	stored := probe.findings.Load()
+	if stored == nil || stored.begin == 0 || stored.begin != size || answer.Prefix != (matches.Prefix{Size: size, Root: root}) || answer.KeysDigest != probe.getKeysDigest() {
+		return
+	}
+	found := *stored
+	found.begin, found.stated, found.restsOnAnswers = 0, answer.Indexes, true
+	probe.storeFindings(found)
+}
+
+// CompleteProbe makes one attempt to resolve the probe of an envelope with notAfterMS. It fetches
+// with reach the entries that are not local, and holds them for that envelope.
+func (x *requestIndex) CompleteProbe(ctx context.Context, probe *Probe, notAfterMS uint64, reach Reach) error {
+	found, err := x.loadFindings(probe)
+	if err != nil {
+		return err
+	}
+	if !found.hasUnreadEntries() {
+		return nil
+	}
+	if err := x.log.HoldEntries(ctx, found.listUnreadEntries(), notAfterMS, reach); err != nil {
+		return err
+	}
+	if found, err = x.readEntries(x.log.newLogReader(ctx, ReachLocal), probe, found); err != nil {
+		return err
+	}
+	probe.storeFindings(found)
+	return nil
+}
+
+// ResolveStored returns once the probe of envelope, which is in the stored block at height, is resolved.
+// A replay calls it. It needs the peers only if the block's resolution record or a held chunk is lost.
+func (x *requestIndex) ResolveStored(probe *Probe, envelope *protocol.Envelope, height uint64) error {
+	return x.retryUntilDone("find the entries of a stored envelope's request IDs", func() error {
+		if state := x.InspectProbe(probe, envelope.NotAfterMS); state.Prefix.Size > 0 && x.fetchAnswer != nil {
+			answer, err := x.fetchAnswer(x.ctx, matches.Query{Question: matches.Question{Prefix: state.Prefix, Digest: envelope.Digest, KeysDigest: state.KeysDigest}, Height: height})
+			if err != nil {
+				return err
+			}
+			x.AddAnswer(probe, answer)
+		}
+		return x.CompleteProbe(x.ctx, probe, envelope.NotAfterMS, ReachIntake)
+	})
+}
+
+// HasIndexedPrefix reports whether this party may answer a question about prefix: its own index covers
+// every entry, and its log begins with prefix.
+func (x *requestIndex) HasIndexedPrefix(prefix matches.Prefix) bool {
+	if !x.isIndexCompleted() || prefix.Size == 0 || prefix.Size > x.log.GetSize() {
+		return false
+	}
+	root, err := x.log.ReadSubtreeHash(0, prefix.Size)
+	return err == nil && root == prefix.Root
+}
+
+// AnswerFromProbe answers question from the probe of its envelope, whose entries it reads with reach. It first
+// searches what the probe has not covered of the prefix. It never passes on what peers have told this party.
+func (x *requestIndex) AnswerFromProbe(ctx context.Context, probe *Probe, question matches.Question, reach Reach) matches.Answer {
+	probe.running.Wait()
+	if !x.HasIndexedPrefix(question.Prefix) || question.KeysDigest != probe.getKeysDigest() {
+		return matches.Answer{Question: question}
+	}
+	if stored := probe.findings.Load(); stored != nil && stored.restsOnAnswers {
+		probe = &Probe{ids: probe.ids, keys: probe.keys, earlierKeyPositions: probe.earlierKeyPositions}
+	}
+	found, err := x.findAll(x.log.newLogReader(ctx, reach), probe, question.Prefix.Size)
+	if err != nil {
+		return matches.Answer{Question: question}
+	}
+	resolution := found.buildResolution(question.Digest, question.KeysDigest)
+	return resolution.buildAnswer(question)
+}
