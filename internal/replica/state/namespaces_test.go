@@ -188,6 +188,7 @@ func TestRefreshResharesTheRootAndNoDerivedKey(t *testing.T) {
 		t.Fatalf("the signer has %d roots, expected that of m-", len(roots))
 	}
 	assert.RequireNoError(t, frost.VerifyKeyShares(signer.Party, []frost.GroupKey{*root}, []frost.KeyShare{roots[0].KeyShare}))
+	n.applyEnvelopes() // The epoch's first block logs its start entry.
 	base := n.store.GetSize()
 	checkOutcome(t, n.createKeys("m-3"), base, "0")
 	n.checkDerivation(base, "m-3")

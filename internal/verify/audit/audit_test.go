@@ -219,8 +219,8 @@ func TestReleasedStateLoadsWhole(t *testing.T) {
 	scan, err := openScanner(assert.RequireValue(receipt.LoadPolicy("testdata/version1-policy.txt")), Options{StateDirectory: stateDirectory})
 	assert.RequireNoError(t, err)
 	assert.RequireNoError(t, scan.closeDirectory())
-	if scan.nextIndex != 84 || scan.checkpoint.Size != 84 || scan.checker.requestCount != 4 || len(scan.checker.chains) != 4 {
-		t.Errorf("loaded index %d, size %d, %d requests and %d keys, expected 84, 84, 4 and 4", scan.nextIndex, scan.checkpoint.Size, scan.checker.requestCount, len(scan.checker.chains))
+	if scan.nextIndex != 84 || scan.checkpoint.Size != 84 || scan.checker.requestCount != 4 || len(scan.checker.headIndexes) != 4 {
+		t.Errorf("loaded index %d, size %d, %d requests and %d keys, expected 84, 84, 4 and 4", scan.nextIndex, scan.checkpoint.Size, scan.checker.requestCount, len(scan.checker.headIndexes))
 	}
 }
 

@@ -21,30 +21,32 @@ type checker struct {
 	// firstIndex is the size of the trusted prefix, or 0.
 	firstIndex  uint64
 	timestampMS uint64 // of the last entry
-	keys        map[string]*keyChain
-	// chains holds the values of keys in activation order.
-	chains            []*keyChain
+	// headIndexes holds the latest entry of each key, by its number in the ledger's key table.
+	headIndexes []uint64
+	derivations derivationQueue
+	// prefixNamespaces holds the namespaces that had their roots at the end of the trusted prefix.
+	prefixNamespaces  protocol.PrefixMap[*governance.Namespace]
 	requestCount      uint64
 	cancellationCount uint64
 	proposalCount     int
 }
 
-type keyChain struct {
-	publicKey [32]byte
-	headIndex uint64
-}
-
 func newChecker(policy *receipt.Policy) *checker {
-	return &checker{policy: policy, keys: map[string]*keyChain{}}
+	return &checker{policy: policy, governance: governance.Checker{HasAllActivations: true}}
 }
 
-// checkEntry checks the next entry. After an error the checker must not be used.
+// checkEntry checks the next entry, but only queues its derivation. After an error the checker must not be used.
 func (c *checker) checkEntry(index uint64, entry []byte) error {
-	if err := c.applyEntry(index, entry); err != nil || entry[0] != receipt.TypeEpoch {
+	if err := c.applyEntry(index, entry); err != nil {
 		return err
 	}
-	if size := c.governance.GetLedger().GetMembership().Switch.TreeSize; size != index+1 {
-		return fmt.Errorf("epoch entry has tree size %d, expected %d", size, index+1)
+	switch ledger := c.governance.GetLedger(); entry[0] {
+	case receipt.TypeActivation:
+		c.derivations.addActivation(ledger, index, entry)
+	case receipt.TypeEpoch:
+		if size := ledger.GetMembership().Switch.TreeSize; size != index+1 {
+			return fmt.Errorf("epoch entry has tree size %d, expected %d", size, index+1)
+		}
 	}
 	return nil
 }
@@ -71,6 +73,9 @@ func (c *checker) applyEntry(index uint64, entry []byte) error {
 		return protocol.ValidateRequestID(receipt.ParseRequestID(entry))
 	case entryType == receipt.TypeActivation:
 		return c.checkActivation(index, entry)
+	case entryType == receipt.TypeRoot:
+		root, _ := receipt.ParseRootEntry(entry) // The governance checker has parsed it.
+		return c.ceremonies.VerifyActivation(string(root.Prefix)+protocol.NamespaceSuffix, root.PublicKey)
 	case entryType == receipt.TypeGenesis:
 		c.ceremonies = dkg.NewAuditor(c.governance.GetGenesis())
 		return c.checkGenesis(c.governance.GetGenesis())
@@ -122,18 +127,12 @@ func (c *checker) checkActivation(index uint64, entry []byte) error {
 	if err != nil {
 		return err
 	}
-	// The governance checker has rejected a second activation of this key ID.
-	keyID := string(activation.KeyID)
-	if err := c.ceremonies.VerifyActivation(keyID, activation.PublicKey); err != nil {
-		return err
+	// The governance checker has rejected a second activation of this key ID, and has numbered the key.
+	c.headIndexes = append(c.headIndexes, index)
+	if activation.IsDerived() {
+		return nil
 	}
-	c.addKey(keyID, activation.PublicKey, index)
-	return nil
-}
-
-func (c *checker) addKey(keyID string, publicKey [32]byte, activationIndex uint64) {
-	c.keys[keyID] = &keyChain{publicKey, activationIndex}
-	c.chains = append(c.chains, c.keys[keyID])
+	return c.ceremonies.VerifyActivation(string(activation.KeyID), activation.PublicKey)
 }
 
 func (c *checker) checkRequest(index uint64, entry []byte) error {
@@ -144,18 +143,17 @@ func (c *checker) checkRequest(index uint64, entry []byte) error {
 	if err := protocol.ValidateRequestID(request.RequestID); err != nil {
 		return err
 	}
-	chain := c.keys[string(request.KeyID)]
-	switch {
-	case chain == nil:
-		return fmt.Errorf("key %q is not active", request.KeyID)
-	case request.PublicKey != chain.publicKey:
-		return fmt.Errorf("public_key is %x, but key %q was activated with %x", request.PublicKey, request.KeyID, chain.publicKey)
-	case chain.headIndex <= request.PreviousIndex && request.PreviousIndex < c.firstIndex:
+	table := c.governance.GetLedger().GetKeyTable()
+	number, _ := table.Find(request.KeyID) // The governance checker has found it.
+	switch publicKey, headIndex := table.GetPublicKey(number), c.headIndexes[number]; {
+	case request.PublicKey != publicKey:
+		return fmt.Errorf("public_key is %x, but key %q was activated with %x", request.PublicKey, request.KeyID, publicKey)
+	case headIndex <= request.PreviousIndex && request.PreviousIndex < c.firstIndex:
 		// The key's last entry in the trusted prefix is unknown.
-	case request.PreviousIndex != chain.headIndex:
-		return fmt.Errorf("previous_index is %d, but the previous entry of key %q is %d", request.PreviousIndex, request.KeyID, chain.headIndex)
+	case request.PreviousIndex != headIndex:
+		return fmt.Errorf("previous_index is %d, but the previous entry of key %q is %d", request.PreviousIndex, request.KeyID, headIndex)
 	}
-	chain.headIndex = index
+	c.headIndexes[number] = index
 	c.requestCount++
 	return nil
 }

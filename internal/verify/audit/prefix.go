@@ -8,12 +8,15 @@ import (
 
 	"github.com/purlane/custody/internal/crypto/dkg"
 	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/governance/keytable"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
 )
 
 // An audit from a checkpoint trusts a prefix of the log. It reads only the prefix's
-// proposals and key activations, which are all that the checks of later entries need.
+// proposals, roots and activations of independent keys. It learns a derived key of the prefix
+// when a later entry first uses it.
 
 // indexedEntry is an entry whose inclusion at index is verified.
 type indexedEntry struct {
@@ -88,7 +91,8 @@ func findFirstIndex(entries []indexedEntry, keys []logclient.ListedKey, size uin
 	for _, entry := range append(slices.Clip(entries), indexedEntry{index: size}) {
 		ledger := checker.GetLedger()
 		if ledger != nil && checker.CheckComplete() == nil && ledger.GetPendingMembership() == nil &&
-			ledger.CountKeys() == countKeysBefore(keys, entry.index) && ledger.CountKeys() > 0 {
+			ledger.CountIndependentKeys() == countKeysBefore(keys, entry.index) && ledger.CountKeys() > 0 &&
+			!slices.ContainsFunc(ledger.ListNamespaces(), func(namespace *governance.Namespace) bool { return namespace.Root == nil }) {
 			firstIndex = entry.index
 		}
 		if entry.data == nil {
@@ -108,6 +112,7 @@ func countKeysBefore(keys []logclient.ListedKey, index uint64) int {
 
 // applyPrefixEntry is applyEntry without the checks that need the other entries of the prefix.
 func (c *checker) applyPrefixEntry(index uint64, entry []byte) error {
+	c.governance.HasAllActivations = false
 	if err := c.governance.CheckEntry(entry); err != nil {
 		return err
 	}
@@ -121,20 +126,44 @@ func (c *checker) applyPrefixEntry(index uint64, entry []byte) error {
 			return c.checkWitnesses(membership)
 		}
 	case receipt.TypeActivation:
-		activation, err := receipt.ParseActivationEntry(entry)
-		if err != nil {
-			return err
-		}
-		c.addKey(string(activation.KeyID), activation.PublicKey, index)
+		c.headIndexes = append(c.headIndexes, index)
 	}
 	return nil
 }
 
 // endPrefix follows the last applyPrefixEntry.
 func (c *checker) endPrefix(firstIndex uint64) {
+	ledger := c.governance.GetLedger()
 	publicKeys := [][32]byte{[32]byte(c.policy.Log.PublicKey)}
-	for _, chain := range c.chains {
-		publicKeys = append(publicKeys, chain.publicKey)
+	for number := range keytable.Number(len(c.headIndexes)) {
+		publicKeys = append(publicKeys, ledger.GetKeyTable().GetPublicKey(number))
 	}
-	c.firstIndex, c.ceremonies = firstIndex, dkg.NewAuditorAfter(c.governance.GetLedger().GetMembership(), publicKeys, nil)
+	c.prefixNamespaces = ledger.GetNamespaces()
+	rootPrefixes := map[[32]byte]string{}
+	for prefix, namespace := range c.prefixNamespaces.IterateAll() {
+		rootPrefixes[namespace.Root.PublicKey] = prefix
+	}
+	c.firstIndex, c.ceremonies = firstIndex, dkg.NewAuditorAfter(ledger.GetMembership(), publicKeys, rootPrefixes)
+}
+
+// adoptPrefixKey reports whether entry is a request or cancellation with an unknown key that the trusted
+// prefix can have activated. It then takes that key for active, with its derived public key.
+func (c *checker) adoptPrefixKey(entry []byte) bool {
+	if c.prefixNamespaces.Count() == 0 {
+		return false
+	}
+	var keyID []byte
+	if request, err := receipt.ParseRequestEntry(entry); err == nil {
+		keyID = request.KeyID
+	} else if cancellation, err := receipt.ParseCancellationEntry(entry); err == nil {
+		keyID = cancellation.KeyID
+	}
+	ledger := c.governance.GetLedger()
+	namespace, isDerived := c.prefixNamespaces.FindPrefixOf(keyID)
+	if _, isKnown := ledger.FindActiveKey(keyID); !isDerived || isKnown || protocol.ValidateName("key_id", keyID) != nil {
+		return false
+	}
+	ledger.AddDerivedKey(namespace, keyID, namespace.Root.ComputeKey(keyID).PublicKey, 0)
+	c.headIndexes = append(c.headIndexes, 0)
+	return true
 }

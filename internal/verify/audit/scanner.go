@@ -41,8 +41,8 @@ type scanner struct {
 	nextIndex  uint64
 	checker    *checker
 	requestIDs *idSet
-	// controlEntries holds all entries that own no request ID. Replaying them
-	// restores the checker, except for the heads of the key chains.
+	// controlEntries holds all entries that own no request ID, and those that adopted a key of
+	// the trusted prefix. Replaying them restores the checker, except for the heads of the key chains.
 	controlEntries *spillFile
 	// prefixEntryCount is the number of leading control entries that are of the trusted prefix.
 	prefixEntryCount int
@@ -84,7 +84,7 @@ func (s *scanner) scanLog(ctx context.Context, head receipt.Checkpoint, readBund
 	return &Summary{
 		Origin: head.Origin, Size: head.Size, Root: head.Root[:], FirstIndex: s.checker.firstIndex, ResumedSize: resumedSize, Warnings: []string{},
 		RequestCount: s.checker.requestCount, CancellationCount: s.checker.cancellationCount,
-		KeyCount: len(s.checker.keys), Epoch: s.checker.governance.GetLedger().GetMembership().Epoch, ProposalCount: s.checker.proposalCount,
+		KeyCount: len(s.checker.headIndexes), Epoch: s.checker.governance.GetLedger().GetMembership().Epoch, ProposalCount: s.checker.proposalCount,
 		Voids: s.checker.governance.GetLedger().ListVoids(),
 	}, nil
 }
@@ -173,6 +173,11 @@ func (s *scanner) addRequestID(own, canonical fingerprint) error {
 func (s *scanner) checkBundle(ctx context.Context, current *bundle) error {
 	for position := int(s.nextIndex % logclient.TileWidth); position < len(current.entries); position++ {
 		entry := current.entries[position]
+		if s.checker.adoptPrefixKey(entry) {
+			if err := s.controlEntries.appendData(encodeControlEntry(entry)); err != nil {
+				return err
+			}
+		}
 		err := s.checker.checkEntry(s.nextIndex, entry)
 		if err == nil && entry[0] == receipt.TypeEpoch && s.client != nil {
 			err = s.verifyCheckpointInEpoch(ctx)
@@ -190,7 +195,7 @@ func (s *scanner) checkBundle(ctx context.Context, current *bundle) error {
 		}
 		s.nextIndex++
 	}
-	return nil
+	return s.checker.derivations.verifyQueued()
 }
 
 func (s *scanner) newProgressBar(description string, total uint64) *progressbar.ProgressBar {

@@ -30,7 +30,7 @@ type savedState struct {
 	TimestampMS       uint64                   `json:"timestamp_ms"`
 	RequestCount      uint64                   `json:"request_count"`
 	CancellationCount uint64                   `json:"cancellation_count"`
-	HeadIndexes       []uint64                 `json:"head_indexes"` // in activation order
+	HeadIndexes       []uint64                 `json:"head_indexes"` // by key number
 	ControlEntries    extent                   `json:"control_entries"`
 	FingerprintKey    [32]byte                 `json:"fingerprint_key"`
 	Buckets           [bucketCount]savedBucket `json:"buckets"`
@@ -76,12 +76,10 @@ func (s *scanner) loadState() error {
 	if err := s.controlEntries.readWritten(func(input *bufio.Reader) error { return s.replayControlEntries(input, state.FirstIndex) }); err != nil {
 		return err
 	}
-	if len(state.HeadIndexes) != len(s.checker.chains) {
-		return fmt.Errorf("the state has %d key heads for %d keys", len(state.HeadIndexes), len(s.checker.chains))
+	if len(state.HeadIndexes) != len(s.checker.headIndexes) {
+		return fmt.Errorf("the state has %d key heads for %d keys", len(state.HeadIndexes), len(s.checker.headIndexes))
 	}
-	for i, headIndex := range state.HeadIndexes {
-		s.checker.chains[i].headIndex = headIndex
-	}
+	s.checker.headIndexes = state.HeadIndexes
 	s.checker.timestampMS, s.checker.requestCount, s.checker.cancellationCount = state.TimestampMS, state.RequestCount, state.CancellationCount
 	return nil
 }
@@ -112,6 +110,9 @@ func (s *scanner) replayControlEntries(input *bufio.Reader, firstIndex uint64) e
 		if _, err := io.ReadFull(input, entry); err != nil {
 			return err
 		}
+		if s.checker.adoptPrefixKey(entry) {
+			continue
+		}
 		// The index only initializes a key's head, which the caller overwrites.
 		applyEntry := s.checker.applyEntry
 		if entryCount <= s.prefixEntryCount {
@@ -137,10 +138,7 @@ func (s *scanner) saveState() error {
 		Checkpoint: string(s.checkpoint.Note), NextIndex: s.nextIndex, TimestampMS: s.checker.timestampMS,
 		RequestCount: s.checker.requestCount, CancellationCount: s.checker.cancellationCount,
 		ControlEntries: s.controlEntries.written, FingerprintKey: s.requestIDs.key,
-		FirstIndex: s.checker.firstIndex, PrefixEntryCount: s.prefixEntryCount,
-	}
-	for _, chain := range s.checker.chains {
-		state.HeadIndexes = append(state.HeadIndexes, chain.headIndex)
+		FirstIndex: s.checker.firstIndex, PrefixEntryCount: s.prefixEntryCount, HeadIndexes: s.checker.headIndexes,
 	}
 	for i := 0; i < bucketCount && err == nil; i++ {
 		current := &s.requestIDs.buckets[i]

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/purlane/custody/internal/crypto/derive"
 	"github.com/purlane/custody/internal/crypto/dkg/dkgtest"
 	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/crypto/frost/frosttest"
@@ -44,7 +45,10 @@ type Cluster struct {
 	// keys holds the payout keys by ID, and the log key under "".
 	keys     map[string]thresholdKey
 	proposal [][]byte
-	handlers [protocol.PartyCount]atomic.Pointer[http.Handler]
+	// root is nil before ListNamespaceEntries.
+	root         *derive.Root
+	rootCeremony [][]byte
+	handlers     [protocol.PartyCount]atomic.Pointer[http.Handler]
 }
 
 // partyKey is the context key of the party that received a request.

@@ -268,7 +268,7 @@ func (s viewSource) SignProposalList(size uint64) cosign.ProposalList {
 	var indexes []uint64
 	for index := range size {
 		entry, err := s.view.log.Store.ReadEntry(index)
-		if err == nil && (entry[0] == receipt.TypeRules || entry[0] == receipt.TypeEpoch || entry[0] == receipt.TypeApprovals && !s.view.HidesProposals) {
+		if err == nil && (entry[0] == receipt.TypeRules || entry[0] == receipt.TypeEpoch || entry[0] == receipt.TypeRoot || entry[0] == receipt.TypeApprovals && !s.view.HidesProposals) {
 			indexes = append(indexes, index)
 		}
 	}

@@ -1,0 +1,46 @@
+package logtest
+
+import (
+	"github.com/purlane/custody/internal/crypto/derive"
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
+)
+
+// NamespacePrefix is that of the namespace of ListNamespaceEntries.
+const NamespacePrefix = "merchant-"
+
+// ListNamespaceEntries returns the entries that follow the set-up entries if SubmitterID is granted a
+// new namespace with room for maxKeys keys: the proposal, the root's ceremony and, last, the root entry.
+func (c *Cluster) ListNamespaceEntries(maxKeys uint64) [][]byte {
+	creation := governance.CreateNamespace(NamespacePrefix, maxKeys)
+	if c.root == nil {
+		// The set-up entries are all that c.ceremonies keeps in its log.
+		setUpCount := len(c.ceremonies.Log)
+		c.ceremonies.CreateKeys(creation.KeyPatterns...)
+		c.ceremonies.RunParties(protocol.AllParties)
+		for _, record := range c.ceremonies.Log[setUpCount:] {
+			c.rootCeremony = append(c.rootCeremony, record.Entry)
+		}
+		c.ceremonies.Log = c.ceremonies.Log[:setUpCount]
+		var err error
+		if c.root, err = derive.NewRoot(c.Genesis.ClusterID(), c.ceremonies.Activations[len(c.ceremonies.Activations)-1].Keys[0].PublicKey); err != nil {
+			c.t.Fatal(err)
+		}
+	}
+	entries := append(c.ApproveProposal(creation, governance.GrantKeys(SubmitterID, creation.KeyPatterns)), c.rootCeremony...)
+	root := receipt.RootEntry{TimestampMS: TimestampMS, PublicKey: c.root.PublicKey, Prefix: []byte(NamespacePrefix)}
+	return append(entries, root.Append(nil))
+}
+
+// AddDerivedKey appends the activation of a key under the root of ListNamespaceEntries, altered by edits.
+func (l *Log) AddDerivedKey(keyID string, edits ...func(*receipt.ActivationEntry)) {
+	derivation := receipt.Derivation{Prefix: []byte(NamespacePrefix), SubmitterID: []byte(SubmitterID)}
+	entry := receipt.ActivationEntry{
+		TimestampMS: TimestampMS, PublicKey: l.cluster.root.ComputeKey([]byte(keyID)).PublicKey, KeyID: []byte(keyID), Extension: derivation.Append(nil),
+	}
+	for _, edit := range edits {
+		edit(&entry)
+	}
+	l.AddEntries(entry.Append(nil))
+}
