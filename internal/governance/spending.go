@@ -1,10 +1,12 @@
 package governance
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/purlane/custody/internal/governance/keytable"
+	"github.com/purlane/custody/internal/platform/paged"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -86,4 +88,20 @@ func (l *Ledger) CanonicalizeTables(timestampMS uint64) {
 	l.submitterTable = sorted
 	l.submitterTable.Canonicalize(timestampMS)
 	l.table.Canonicalize(timestampMS)
+}
+
+// CaptureTables returns what MarshalPermissions leaves out. CanonicalizeTables must have run.
+func (l *Ledger) CaptureTables() (keys, submitters paged.Snapshot) {
+	return l.table.Capture(), l.submitterTable.Capture()
+}
+
+// RestoreTables reverses CaptureTables, and replaces the result of GetKeyTable.
+func (l *Ledger) RestoreTables(keys, submitters paged.Snapshot) (err error) {
+	if l.table, err = keytable.Restore(keys); err != nil {
+		return fmt.Errorf("restore the keys: %w", err)
+	}
+	if l.submitterTable, err = keytable.Restore(submitters); err != nil {
+		return fmt.Errorf("restore the spending of the submitters: %w", err)
+	}
+	return nil
 }

@@ -259,7 +259,7 @@ func (e *extender) applyBlocks(stored <-chan *pendingBlock) error {
 			}
 		}
 		wait.SendSignal(appended)
-		e.store.SaveSnapshotIfDue(next.block.Height, e.machine.MarshalSnapshot)
+		e.store.SaveSnapshotIfDue(next.block.Height, e.machine)
 		if next.block.Height%storage.SnapshotBlockInterval == 0 {
 			if err := e.waitForSnapshot(next.block.Height); err != nil {
 				return err

@@ -34,7 +34,9 @@ type journal struct {
 	records *paged.Stream
 	// dirtyKeys has the keys that have changed since their latest records, in the order of their first changes.
 	dirtyKeys []Number
-	position  sweepPosition
+	// dirtySet has a bit for each Number, which is set for the dirtyKeys.
+	dirtySet []uint64
+	position sweepPosition
 	// pageEndPositions has position at the time at which each full page of records ended.
 	pageEndPositions []sweepPosition
 	// owedBytes is what the sweep has yet to write. It is never positive between calls of the Table.
@@ -116,14 +118,18 @@ func (t *Table) appendKeyBody(body []byte, number Number) []byte {
 
 // markDirty returns the row of a key that the caller is about to change.
 func (t *Table) markDirty(number Number) *row {
-	changed := t.getRow(number)
-	if !changed.isDirty {
-		if len(t.journal.dirtyKeys) == maxDirtyKeys {
+	j, word, bit := &t.journal, int(number/64), uint64(1)<<(number%64)
+	if word >= len(j.dirtySet) {
+		j.dirtySet = append(j.dirtySet, make([]uint64, word+1-len(j.dirtySet))...)
+	}
+	if j.dirtySet[word]&bit == 0 {
+		if len(j.dirtyKeys) == maxDirtyKeys {
 			t.flushDirtyKeys()
 		}
-		changed.isDirty, t.journal.dirtyKeys = true, append(t.journal.dirtyKeys, number)
+		j.dirtySet[word] |= bit
+		j.dirtyKeys = append(j.dirtyKeys, number)
 	}
-	return changed
+	return t.getRow(number)
 }
 
 func (t *Table) flushDirtyKeys() {
@@ -131,7 +137,7 @@ func (t *Table) flushDirtyKeys() {
 	for _, number := range j.dirtyKeys {
 		j.body = t.appendKeyBody(j.body[:0], number)
 		j.addRecord(sweepFactor)
-		t.getRow(number).isDirty = false
+		j.dirtySet[number/64] = 0
 	}
 	j.dirtyKeys = j.dirtyKeys[:0]
 	t.sweepKeys()
@@ -192,7 +198,6 @@ func (t *Table) Canonicalize(timestampMS uint64) {
 	canonical.isCanonical, canonical.position = true, onePass
 	for number := range Number(t.Count()) {
 		t.rewriteKey(number, &canonical)
-		t.getRow(number).isDirty = false
 	}
 	canonical.owedBytes = 0
 	t.journal = canonical

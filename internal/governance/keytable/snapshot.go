@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -15,12 +16,13 @@ import (
 
 // Capture returns the state of a table after Canonicalize. It changes nothing, and later calls do not change its result.
 //
-// pages has those of the keys and then those of the journal. header has the varints of the number of the former,
+// The pages are those of the keys' records, of the public keys and of the journal. The root has the varints of the number of the first,
 // the journal's first page number, latestMS, the negative of owedBytes, the sweep's position and the end position
 // of each full page of the journal. A record of each dirty key follows.
-func (t *Table) Capture() (header []byte, pages []*paged.Page) {
+func (t *Table) Capture() paged.Snapshot {
 	j := &t.journal
-	pages = t.keys.ListPages()
+	var header []byte
+	pages := t.keys.ListPages()
 	for _, value := range []uint64{uint64(len(pages)), j.records.GetFirstPageNumber(), t.latestMS, uint64(-j.owedBytes), uint64(j.position)} {
 		header = binary.AppendUvarint(header, value)
 	}
@@ -31,7 +33,7 @@ func (t *Table) Capture() (header []byte, pages []*paged.Page) {
 		j.body = t.appendKeyBody(j.body[:0], number)
 		header = appendRecord(header, j.body)
 	}
-	return header, append(pages, j.records.ListPages()...)
+	return paged.Snapshot{Root: header, Pages: slices.Concat(pages, t.publicKeys.ListPages(), j.records.ListPages())}
 }
 
 var errMalformed = errors.New("key table is truncated or inconsistent")
@@ -69,13 +71,21 @@ func (d *decoder) readRecord() decoder {
 
 // Restore returns the table of a result of Capture, and retains its pages. The caller must have
 // authenticated them, because a record of closed buckets is parsed only when it is used.
-func Restore(header []byte, pages []*paged.Page) (*Table, error) {
-	t, input := New(), decoder{data: header}
+func Restore(snapshot paged.Snapshot) (*Table, error) {
+	t, input, pages := New(), decoder{data: snapshot.Root}, snapshot.Pages
 	keyPageCount, firstPageNumber := input.readVarint(), input.readVarint()
 	if keyPageCount > uint64(len(pages)) || firstPageNumber == 0 || firstPageNumber > 1<<40 {
 		return nil, errMalformed
 	}
-	keyPages, journalPages := pages[:keyPageCount], pages[keyPageCount:]
+	hashes, err := t.restoreKeys(pages[:keyPageCount])
+	if err != nil {
+		return nil, err
+	}
+	pages = pages[keyPageCount:]
+	publicKeyPageCount := min(paged.CountPublicKeyPages(t.Count()), len(pages))
+	var hasAllPublicKeys bool
+	t.publicKeys, hasAllPublicKeys = paged.NewPublicKeys(t.Count(), pages[:publicKeyPageCount])
+	journalPages := pages[publicKeyPageCount:]
 	t.latestMS = input.readVarint()
 	j := &t.journal
 	j.records, j.isCanonical = paged.NewStream(firstPageNumber, journalPages), true
@@ -83,11 +93,7 @@ func Restore(header []byte, pages []*paged.Page) (*Table, error) {
 	for range j.records.CountFullPages() {
 		j.pageEndPositions = append(j.pageEndPositions, sweepPosition(input.readVarint()))
 	}
-	hashes, err := t.restoreKeys(keyPages)
-	if err != nil {
-		return nil, err
-	}
-	if input.hasFailed || j.owedBytes > 0 || int(j.position%onePass) >= max(t.Count(), 1) {
+	if input.hasFailed || !hasAllPublicKeys || j.owedBytes > 0 || int(j.position%onePass) >= max(t.Count(), 1) {
 		return nil, errMalformed
 	}
 	var indexed sync.WaitGroup
@@ -105,7 +111,7 @@ func listNamespaces(data []byte) (namespaces []uint32, err error) {
 		if len(data) < idOffset || len(data) < idOffset+int(data[idLengthOffset]) {
 			return nil, errMalformed
 		}
-		namespace, _ := parseOrigin(data)
+		namespace, _ := parseOrigin(binary.BigEndian.Uint32(data))
 		namespaces, data = append(namespaces, namespace), data[idOffset+len(parseID(data)):]
 	}
 	return namespaces, nil
@@ -144,7 +150,9 @@ func (t *Table) restoreKeys(pages []*paged.Page) (hashes []uint32, err error) {
 		group.Go(func() error {
 			for number, offset := firstNumbers[i], 0; offset < len(page.Data); number++ {
 				id := parseID(page.Data[offset:])
-				t.getRow(number).key, hashes[number] = paged.GetLocation(uint64(i), offset), t.index.hashID(id)
+				restored := t.getRow(number)
+				restored.key, restored.origin = paged.GetLocation(uint64(i), offset), binary.BigEndian.Uint32(page.Data[offset:])
+				hashes[number] = t.index.hashID(id)
 				offset += idOffset + len(id)
 			}
 			return nil

@@ -2,8 +2,8 @@
 // no operation takes longer with ten million keys than with ten.
 //
 // Nothing that belongs to one key contains a pointer, so the garbage collector does not scan it.
-// What never changes is in one stream of pages, in the order of activation. What payouts change
-// is in arrays, and is copied to a second stream, the journal. A snapshot is the pages of both.
+// What never changes is in two streams of pages, in the order of activation. What payouts change
+// is in arrays, and is copied to a third stream, the journal. A snapshot is the pages of all three.
 //
 // The journal gets a record of each changed key, in batches of maxDirtyKeys. For each byte of
 // those, a sweep rewrites sweepFactor bytes of other keys, in the order of their numbers. A page
@@ -38,10 +38,9 @@ type Key struct {
 	Namespace, Ordinal uint32
 }
 
-// The encoding of a Key is its public key (32), origin (4), activation index (8), and its ID after a length (1).
+// The record of a Key is its origin (4), its activation index (8), and its ID after a length (1).
 const (
-	originOffset     = 32
-	activationOffset = originOffset + 4
+	activationOffset = 4
 	idLengthOffset   = activationOffset + 8
 	idOffset         = idLengthOffset + 1
 	// derivedFlag marks an origin that is a namespace, and not an ordinal.
@@ -55,17 +54,18 @@ type row struct {
 	head         uint64
 	readableHead atomic.Uint64
 	firstWindow  windowNumber
-	// isDirty is true if journal.dirtyKeys has the key.
-	isDirty bool
+	// origin is a copy, so that a payout does not read the key's record.
+	origin uint32
 }
 
 // Table has one writer. Find, Get, GetOrigin, GetPublicKey, GetHead and Count may run
 // on any goroutine, and take no lock. The other methods belong to the writer.
 type Table struct {
-	keys  *paged.Stream
-	rows  array[row]
-	count atomic.Uint32
-	index index
+	keys       *paged.Stream
+	publicKeys paged.PublicKeys
+	rows       array[row]
+	count      atomic.Uint32
+	index      index
 
 	unpublishedHeads []Number
 	namespaces       namespaceSet
@@ -80,7 +80,7 @@ type Table struct {
 
 // New returns an empty table.
 func New() *Table {
-	return &Table{keys: paged.NewStream(0, nil), index: newIndex(), namespaces: namespaceSet{}, journal: newJournal()}
+	return &Table{keys: paged.NewStream(0, nil), publicKeys: paged.PublicKeys{Stream: paged.NewStream(0, nil)}, index: newIndex(), namespaces: namespaceSet{}, journal: newJournal()}
 }
 
 // Count returns the number of keys. Find may already know the key with that number.
@@ -96,11 +96,13 @@ func (t *Table) Add(key Key) Number {
 	if key.Namespace != 0 {
 		origin = derivedFlag | key.Namespace
 	}
-	t.buffer = binary.BigEndian.AppendUint32(append(t.buffer[:0], key.PublicKey[:]...), origin)
+	t.buffer = binary.BigEndian.AppendUint32(t.buffer[:0], origin)
 	t.buffer = binary.BigEndian.AppendUint64(t.buffer, key.ActivationIndex)
 	t.buffer = append(append(t.buffer, byte(len(key.ID))), key.ID...)
 	t.rows.grow(int(number) + 1)
-	t.getRow(number).key = t.keys.Append(t.buffer)
+	added := t.getRow(number)
+	added.key, added.origin = t.keys.Append(t.buffer), origin
+	t.publicKeys.Append(key.PublicKey[:])
 	t.namespaces.getMembers(key.Namespace).addNumber(number)
 	t.index.insertSlot(newSlot(t.index.hashID(key.ID), number))
 	t.count.Add(1)
@@ -116,8 +118,7 @@ func parseID(encoded []byte) []byte {
 	return encoded[idOffset:end:end]
 }
 
-func parseOrigin(encoded []byte) (namespace, ordinal uint32) {
-	origin := binary.BigEndian.Uint32(encoded[originOffset:])
+func parseOrigin(origin uint32) (namespace, ordinal uint32) {
 	if origin >= derivedFlag {
 		return origin - derivedFlag, 0
 	}
@@ -127,18 +128,18 @@ func parseOrigin(encoded []byte) (namespace, ordinal uint32) {
 // Get returns the key with the given number.
 func (t *Table) Get(number Number) Key {
 	encoded := t.readKey(number)
-	key := Key{ID: parseID(encoded), PublicKey: [32]byte(encoded), ActivationIndex: binary.BigEndian.Uint64(encoded[activationOffset:])}
-	key.Namespace, key.Ordinal = parseOrigin(encoded)
+	key := Key{ID: parseID(encoded), PublicKey: t.GetPublicKey(number), ActivationIndex: binary.BigEndian.Uint64(encoded[activationOffset:])}
+	key.Namespace, key.Ordinal = t.GetOrigin(number)
 	return key
 }
 
 // GetOrigin returns the Namespace and Ordinal of Get.
 func (t *Table) GetOrigin(number Number) (namespace, ordinal uint32) {
-	return parseOrigin(t.readKey(number))
+	return parseOrigin(t.getRow(number).origin)
 }
 
 // GetPublicKey returns the PublicKey of Get.
-func (t *Table) GetPublicKey(number Number) [32]byte { return [32]byte(t.readKey(number)) }
+func (t *Table) GetPublicKey(number Number) [32]byte { return *t.publicKeys.Get(uint32(number)) }
 
 // GetHead returns the published index of the key's latest request entry, or else its ActivationIndex.
 func (t *Table) GetHead(number Number) uint64 {
@@ -176,7 +177,7 @@ func (t *Table) Prefetch(numbers []Number) {
 	var sum uint64
 	for _, number := range numbers {
 		if number != Absent {
-			sum += uint64(t.getRow(number).key)
+			sum += uint64(t.getRow(number).origin) + uint64(t.publicKeys.Get(uint32(number))[0])
 		}
 	}
 	for _, number := range numbers {
@@ -184,8 +185,6 @@ func (t *Table) Prefetch(numbers []Number) {
 			continue
 		}
 		loaded := t.getRow(number)
-		encoded := t.keys.Read(loaded.key)
-		sum += uint64(encoded[0] + encoded[idLengthOffset])
 		if loaded.firstWindow != noWindow {
 			first := t.windows.get(loaded.firstWindow)
 			sum += first.open.LastMS + uint64(first.next)

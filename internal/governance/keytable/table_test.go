@@ -1,7 +1,6 @@
 package keytable
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
@@ -42,9 +41,7 @@ func newTable(keyCount int) *Table {
 func restoreTable(table *Table) *Table { return assert.RequireValue(Restore(table.Capture())) }
 
 func hasSameCapture(first, second *Table) bool {
-	firstHeader, firstPages := first.Capture()
-	secondHeader, secondPages := second.Capture()
-	return bytes.Equal(firstHeader, secondHeader) && slices.EqualFunc(firstPages, secondPages, func(a, b *paged.Page) bool { return bytes.Equal(a.Data, b.Data) })
+	return new(first.Capture()).Equal(new(second.Capture()))
 }
 
 func TestFindReturnsEachKeyBeforeAndAfterRestore(t *testing.T) {
@@ -251,10 +248,11 @@ func FuzzRestore(f *testing.F) {
 	table := newTable(3)
 	table.AddSpending(1, receipt.Amount{Currency: euro, MinorUnits: 5}, startMS)
 	table.AddSpending(1, receipt.Amount{Currency: euro, MinorUnits: 6}, startMS+bucketMS)
-	header, pages := table.Capture()
-	f.Add(header, pages[0].Data, pages[1].Data)
+	snapshot := table.Capture()
+	pages := snapshot.Pages
+	f.Add(snapshot.Root, pages[0].Data, pages[2].Data)
 	f.Fuzz(func(t *testing.T, header, keyPage, journalPage []byte) {
-		restored, err := Restore(header, []*paged.Page{{Data: keyPage[:min(len(keyPage), paged.MaxPageSize)]}, {Data: journalPage[:min(len(journalPage), paged.MaxPageSize)]}})
+		restored, err := Restore(paged.Snapshot{Root: header, Pages: []*paged.Page{{Data: keyPage[:min(len(keyPage), paged.MaxPageSize)]}, pages[1], {Data: journalPage[:min(len(journalPage), paged.MaxPageSize)]}}})
 		if err != nil {
 			return
 		}

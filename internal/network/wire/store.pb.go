@@ -355,7 +355,9 @@ type RecordRange struct {
 	First uint64                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
 	Count uint64                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
 	// The server answers from its disk, and does not wait for its archive.
-	LocalOnly     bool `protobuf:"varint,4,opt,name=local_only,json=localOnly,proto3" json:"local_only,omitempty"`
+	LocalOnly bool `protobuf:"varint,4,opt,name=local_only,json=localOnly,proto3" json:"local_only,omitempty"`
+	// For the table of snapshot pages, the digest of the one page.
+	Digest        []byte `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -416,6 +418,13 @@ func (x *RecordRange) GetLocalOnly() bool {
 		return x.LocalOnly
 	}
 	return false
+}
+
+func (x *RecordRange) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
 }
 
 // OpeningQuery asks for a request's entry, and its salt and message.
@@ -736,13 +745,14 @@ const file_store_proto_rawDesc = "" +
 	"\tpositions\x18\x02 \x03(\rR\tpositions\"?\n" +
 	"\rSnapshotPiece\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"n\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x86\x01\n" +
 	"\vRecordRange\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\x04R\x05count\x12\x1d\n" +
 	"\n" +
-	"local_only\x18\x04 \x01(\bR\tlocalOnly\"C\n" +
+	"local_only\x18\x04 \x01(\bR\tlocalOnly\x12\x16\n" +
+	"\x06digest\x18\x05 \x01(\fR\x06digest\"C\n" +
 	"\fOpeningQuery\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +

@@ -2,8 +2,10 @@ package durable
 
 import (
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -36,6 +38,14 @@ func openPendingFile(path, temporaryPath string, flag int, mode fs.FileMode) (*P
 func (f *PendingFile) Commit() error { return f.syncAndRename(os.Rename) }
 
 func (f *PendingFile) syncAndRename(rename func(oldPath, newPath string) error) error {
+	if err := f.syncAndRenameLazily(rename); err != nil {
+		return err
+	}
+	return SyncDirectory(filepath.Dir(f.path))
+}
+
+// syncAndRenameLazily does not make the new name durable.
+func (f *PendingFile) syncAndRenameLazily(rename func(oldPath, newPath string) error) error {
 	if err := errors.Join(SyncData(f.File), f.Close()); err != nil {
 		return err
 	}
@@ -43,7 +53,7 @@ func (f *PendingFile) syncAndRename(rename func(oldPath, newPath string) error) 
 		return err
 	}
 	f.isCommitted = true
-	return SyncDirectory(filepath.Dir(f.path))
+	return nil
 }
 
 // Discard removes the temporary file, unless it was committed.
@@ -70,6 +80,24 @@ func ReplaceFile(path string, data []byte) error {
 		return err
 	}
 	return file.writeAndRename(data, os.Rename)
+}
+
+// StageDocument is WriteDocument, except that the name is durable only after SyncDirectory.
+// So many documents can share that sync.
+func StageDocument(path string, format Format, body []byte) error {
+	file, err := openPendingFile(path, path+".tmp", os.O_TRUNC, FileMode)
+	if err != nil {
+		return err
+	}
+	defer file.Discard()
+	header := format.EncodeHeader(0)
+	checksum := crc32.Update(ComputeChecksum(0, header), castagnoliTable, body)
+	for _, part := range [][]byte{header, body, binary.BigEndian.AppendUint32(nil, checksum)} {
+		if _, err := file.Write(part); err != nil {
+			return err
+		}
+	}
+	return file.syncAndRenameLazily(os.Rename)
 }
 
 // CreateFile durably writes a new file. If path exists, the error matches

@@ -3,6 +3,7 @@
 package paged
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -25,6 +26,17 @@ type Page struct {
 func (p *Page) GetDigest() [sha256.Size]byte {
 	p.hashOnce.Do(func() { p.digest = sha256.Sum256(p.Data) })
 	return p.digest
+}
+
+// Snapshot is state whose large parts are in pages. Root refers to them by position.
+type Snapshot struct {
+	Root  []byte
+	Pages []*Page
+}
+
+// Equal reports whether both snapshots have the same bytes.
+func (s *Snapshot) Equal(other *Snapshot) bool {
+	return bytes.Equal(s.Root, other.Root) && slices.EqualFunc(s.Pages, other.Pages, func(a, b *Page) bool { return bytes.Equal(a.Data, b.Data) })
 }
 
 // Split returns data, which it retains, as full pages and a remainder.

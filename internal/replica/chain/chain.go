@@ -228,7 +228,7 @@ func (c *Chain) sequenceBlocks(ctx context.Context, hashingEnded <-chan struct{}
 		case <-hashingEnded:
 			return nil
 		}
-		c.config.Store.SaveSnapshotIfDue(next.Block.Height, c.config.Machine.MarshalSnapshot)
+		c.config.Store.SaveSnapshotIfDue(next.Block.Height, c.config.Machine)
 		if sequenced.endsEpoch {
 			return nil
 		}

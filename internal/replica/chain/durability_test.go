@@ -1,7 +1,6 @@
 package chain_test
 
 import (
-	"bytes"
 	"errors"
 	"testing"
 
@@ -98,7 +97,7 @@ func TestActivationSurvivesPowerLoss(t *testing.T) {
 				t.Fatalf("after %d syncs the restarted chain stops", syncCount)
 			}
 			_, root := f.store.GetTreeHead()
-			if root != expectedRoot || f.machine.GetRulesVersion() != protocol.MaxBlockVersion || !bytes.Equal(f.machine.MarshalSnapshot(), reference.machine.MarshalSnapshot()) {
+			if root != expectedRoot || f.machine.GetRulesVersion() != protocol.MaxBlockVersion || !f.machine.MarshalSnapshot().Equal(reference.machine.MarshalSnapshot()) {
 				t.Fatalf("after %d syncs the root, the rules or the state differ from those without a power loss", syncCount)
 			}
 			f.stop()

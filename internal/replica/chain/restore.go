@@ -80,7 +80,7 @@ func sequenceStoredBlocks(machine *state.Machine, store *storage.Store, firstHei
 		}
 		sequenced <- applied
 		loading = loading[1:]
-		store.SaveSnapshotIfDue(height, machine.MarshalSnapshot)
+		store.SaveSnapshotIfDue(height, machine)
 	}
 	return nil
 }

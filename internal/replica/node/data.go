@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/platform/paged"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
@@ -56,8 +57,19 @@ func (n *node) retryWhileLocked(ctx context.Context, step func() error) (isDone 
 	}
 }
 
-func (n *node) openData() error {
+// openData returns false if ctx ends first. It can wait for the lock of the store, and for a damaged page.
+func (n *node) openData(ctx context.Context) (isOpen bool, err error) {
+	isOpen, err = n.retryWhileLocked(ctx, func() error { return n.openStore(ctx) })
+	if ctx.Err() != nil && (err == nil || errors.Is(err, context.Canceled)) {
+		return false, n.closeData()
+	}
+	return isOpen, err
+}
+
+// openStore opens a store that outlives openCtx, unless that ends before it returns.
+func (n *node) openStore(openCtx context.Context) error {
 	ctx, cancel := context.WithCancel(context.Background())
+	defer context.AfterFunc(openCtx, cancel)()
 	directory := n.configuration.DataDirectory
 	metrics := newMetricsScope(n.registry)
 	isForeignState := func(snapshot []byte) bool { return state.IsForeignSnapshot(n.configuration.Membership, snapshot) }
@@ -87,20 +99,20 @@ func (n *node) closeData() error {
 
 // waitForSnapshot returns nil once ctx has ended. Three equal offers prove a snapshot only while
 // their epoch lasts, so it first waits for peerCount parties that are still in that epoch.
-func (n *node) waitForSnapshot(ctx context.Context, store *storage.Store, peerCount int, isBehind func() bool) []byte {
+func (n *node) waitForSnapshot(ctx context.Context, store *storage.Store, peerCount int, isBehind func() bool) *paged.Snapshot {
 	if !n.transfer.WaitForPeers(ctx, peerCount) {
 		return nil
 	}
 	return n.transfer.WaitForSnapshot(ctx, store, isBehind)
 }
 
-func (n *node) installSnapshot(ctx context.Context, snapshot []byte) error {
+func (n *node) installSnapshot(ctx context.Context, snapshot *paged.Snapshot) error {
 	if err := n.closeData(); err != nil {
 		return err
 	}
-	n.logger.Info("installing a snapshot that three parties offer", "byte_count", len(snapshot))
+	n.logger.Info("installing a snapshot that three parties offer", "byte_count", len(snapshot.Root), "page_count", len(snapshot.Pages))
 	_, err := n.retryWhileLocked(ctx, func() error {
-		return storage.InstallSnapshot(storage.GetDirectory(n.configuration.DataDirectory), snapshot)
+		return storage.InstallSnapshot(storage.GetDirectory(n.configuration.DataDirectory), snapshot.Root, snapshot.Pages...)
 	})
 	return err
 }
@@ -122,7 +134,7 @@ func (n *node) openCompleteData(ctx context.Context, identity *transport.Identit
 	if n.data != nil {
 		return true, nil
 	}
-	if isOpen, err := n.retryWhileLocked(ctx, n.openData); !isOpen {
+	if isOpen, err := n.openData(ctx); !isOpen {
 		return false, err
 	}
 	n.enterPhase(n.newPhase(status.PhaseRestoring))

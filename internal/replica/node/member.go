@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/platform/paged"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/internal/replica/epoch"
@@ -56,7 +57,7 @@ func (n *node) runEpoch(ctx context.Context) (transition, error) {
 	member.epoch = current
 	n.enterPhase(member)
 
-	snapshots := make(chan []byte, 1)
+	snapshots := make(chan *paged.Snapshot, 1)
 	go func() {
 		snapshots <- n.waitForSnapshot(epochCtx, data.store, current.GetMinPeerCount(), func() bool { return !current.IsCaughtUp() })
 		follower.Stop()

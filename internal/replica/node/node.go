@@ -19,6 +19,7 @@ import (
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/platform/admin"
 	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/platform/paged"
 	"github.com/purlane/custody/internal/platform/process"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
@@ -54,7 +55,7 @@ type transition struct {
 	// latest is the latest proven membership.
 	latest *protocol.Membership
 	// snapshot is one that three parties offer and that is far ahead of the store, or nil.
-	snapshot []byte
+	snapshot *paged.Snapshot
 }
 
 // Run serves until ctx ends, and then returns nil, or until a write fails, the log has

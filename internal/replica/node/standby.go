@@ -55,7 +55,7 @@ func pollEpochs(ctx context.Context, follower *epochs.Follower, configuration *c
 // fetchLog completes the store up to its snapshot, and returns once it has installed a
 // later one or ctx has ended. It enables signers when no later one is far ahead.
 func (n *node) fetchLog(ctx context.Context, signers *forwarder) error {
-	if isOpen, err := n.retryWhileLocked(ctx, n.openData); !isOpen {
+	if isOpen, err := n.openData(ctx); !isOpen {
 		return err
 	}
 	n.enterPhase(n.newPhase(status.PhaseStandby))

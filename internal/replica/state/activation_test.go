@@ -83,7 +83,7 @@ func TestActivationDecidesNothingInABlockOfEarlierRules(t *testing.T) {
 	unparsable := *prepared.Envelope
 	unparsable.Body = []byte{0}
 	n.applyPrepared(n.Prepare(&unparsable))
-	if !bytes.Equal(n.MarshalSnapshot(), after) {
+	if !n.MarshalSnapshot().Equal(after) {
 		t.Fatal("the snapshot differs from that after a proposal which cannot be parsed")
 	}
 

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"container/heap"
 	"slices"
 
@@ -27,10 +26,8 @@ func (s *appliedSet) containsDigest(digest protocol.Digest) bool {
 	return found
 }
 
-// listEnvelopes returns the set in canonical order, by digest.
-func (s *appliedSet) listEnvelopes() []appliedEnvelope {
-	return slices.SortedFunc(slices.Values(s.byExpiry), func(a, b appliedEnvelope) int { return bytes.Compare(a.digest[:], b.digest[:]) })
-}
+// copyEnvelopes returns the set in no canonical order.
+func (s *appliedSet) copyEnvelopes() []appliedEnvelope { return slices.Clone(s.byExpiry) }
 
 func (s *appliedSet) addEnvelope(envelope appliedEnvelope) {
 	s.digests[envelope.digest] = struct{}{}

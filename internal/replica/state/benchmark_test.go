@@ -49,7 +49,7 @@ func BenchmarkMachine(b *testing.B) {
 
 	b.Run("MarshalSnapshot", func(b *testing.B) {
 		for b.Loop() {
-			b.SetBytes(int64(len(n.MarshalSnapshot())))
+			b.SetBytes(int64(len(n.MarshalSnapshot().Root)))
 		}
 	})
 	b.Run("Prepare", func(b *testing.B) {

@@ -89,6 +89,10 @@ func (m *Machine) recordGeneratedKey(name string, groupKey frost.GroupKey, cerem
 
 // recordEffects updates the state for effects whose entries start at index.
 func (m *Machine) recordEffects(index uint64, effects dkg.Effects) {
+	if len(effects.Records)+len(effects.Activations)+len(effects.HolderUpdates) == 0 {
+		return
+	}
+	m.beginGovernanceChange()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for range effects.Records {

@@ -1,7 +1,6 @@
 package state_test
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"fmt"
 	"math/rand/v2"
@@ -128,7 +127,7 @@ func compareReplays(t *testing.T, history []recordedBlock, random *rand.Rand, de
 			}
 		}
 		_, expectedRoot := reference.store.GetTreeHead()
-		if _, root := follower.store.GetTreeHead(); root != expectedRoot || !bytes.Equal(follower.MarshalSnapshot(), reference.MarshalSnapshot()) {
+		if _, root := follower.store.GetTreeHead(); root != expectedRoot || !follower.MarshalSnapshot().Equal(reference.MarshalSnapshot()) {
 			t.Fatalf("block %d: roots or snapshots differ", height+1)
 		}
 	}

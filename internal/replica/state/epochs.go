@@ -68,6 +68,7 @@ func (m *Machine) switchEpochIfDue(block *protocol.Block) error {
 	if err := m.appendEntries(location{height: block.Height}, []storage.Entry{{Data: entry}}); err != nil {
 		return err
 	}
+	m.beginGovernanceChange()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if err := m.ledger.SwitchEpoch(entry); err != nil {

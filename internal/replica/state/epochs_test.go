@@ -1,7 +1,6 @@
 package state_test
 
 import (
-	"bytes"
 	"cmp"
 	"flag"
 	"fmt"
@@ -182,7 +181,7 @@ func TestRefreshSimulation(t *testing.T) {
 				wiped.timestampMS = block.timestampMS
 				wiped.applyPrepared(wiped.prepareAll(block.envelopes)...)
 			}
-			if !bytes.Equal(wiped.MarshalSnapshot(), n.MarshalSnapshot()) {
+			if !wiped.MarshalSnapshot().Equal(n.MarshalSnapshot()) {
 				t.Error("a replay of all blocks yields another state")
 			}
 		})

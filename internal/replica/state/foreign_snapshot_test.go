@@ -8,7 +8,7 @@ import (
 )
 
 func TestOnlyAnotherClustersSnapshotIsForeign(t *testing.T) {
-	snapshot := newReadyNode(t).MarshalSnapshot()
+	snapshot := newReadyNode(t).MarshalSnapshot().Root
 	if state.IsForeignSnapshot(identities.Genesis, snapshot) {
 		t.Error("IsForeignSnapshot is true for the snapshot's own genesis, expected false")
 	}

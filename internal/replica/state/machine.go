@@ -13,6 +13,7 @@ import (
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/governance/keytable"
 	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/platform/paged"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/storage"
 )
@@ -42,7 +43,7 @@ type Outcome struct {
 	Refusals []*wire.Refusal
 }
 
-// Machine is the replicated state. Apply and MarshalSnapshot run on one
+// Machine is the replicated state. Apply and the methods for snapshots run on one
 // goroutine, and every other method on any.
 type Machine struct {
 	genesis   *protocol.Membership
@@ -54,6 +55,9 @@ type Machine struct {
 	// blockVersion selects the rules while Apply runs a block, which must yield the
 	// entries that it first yielded. It belongs to the Apply goroutine.
 	blockVersion uint8
+	// The next two fields belong to the Apply goroutine. getGovernanceState is nil if that state has changed since the last snapshot.
+	schedule           snapshotSchedule
+	getGovernanceState func() governanceState
 
 	// mutex guards the fields below. Only the Apply goroutine writes them, so it
 	// reads them without the lock. It never holds the lock during I/O. The ledger's
@@ -76,7 +80,7 @@ type Machine struct {
 
 // New restores the machine from snapshot, or starts it empty if snapshot is nil.
 // log must hold exactly the entries that it held when the snapshot was taken.
-func New(genesis *protocol.Membership, log Log, snapshot []byte) (*Machine, error) {
+func New(genesis *protocol.Membership, log Log, snapshot *paged.Snapshot) (*Machine, error) {
 	genesis = genesis.GetEpoch(0)
 	m := &Machine{
 		genesis:   genesis,
@@ -134,6 +138,7 @@ func (m *Machine) Apply(block *protocol.Block, envelopes []*Prepared) ([]*Outcom
 			return nil, err
 		}
 	}
+	m.schedule.addBlock(block, m.timestampMS, envelopes)
 	return outcomes, m.switchEpochIfDue(block)
 }
 
@@ -168,12 +173,12 @@ func (m *Machine) applyEnvelope(origin location, prepared *Prepared) (*Outcome, 
 	m.mutex.Lock()
 	m.applied.addEnvelope(appliedEnvelope{envelope.NotAfterMS, envelope.Digest})
 	m.mutex.Unlock()
-	switch {
-	case envelope.Kind.HasSubmitter():
+	if envelope.Kind.HasSubmitter() {
 		return m.applyRequests(origin, prepared)
-	case envelope.Kind == protocol.KindGovernance:
-		return m.applyProposal(origin, m.renewPrepared(prepared))
-	default:
-		return &Outcome{Applied: true}, m.applyCeremonyMessage(origin, m.renewPrepared(prepared))
 	}
+	m.beginGovernanceChange()
+	if envelope.Kind == protocol.KindGovernance {
+		return m.applyProposal(origin, m.renewPrepared(prepared))
+	}
+	return &Outcome{Applied: true}, m.applyCeremonyMessage(origin, m.renewPrepared(prepared))
 }

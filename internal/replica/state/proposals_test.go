@@ -1,10 +1,12 @@
 package state_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/platform/paged"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/internal/replica/state"
@@ -107,9 +109,16 @@ func TestSnapshotMustMatchClusterAndLog(t *testing.T) {
 	if _, err := state.New(protocoltest.NewCluster("example.com/other").Genesis, n.store, snapshot); err == nil {
 		t.Error("snapshot of another cluster was accepted")
 	}
-	for size := range len(snapshot) {
-		if _, err := state.New(identities.Genesis, n.store, snapshot[:size]); err == nil {
-			t.Fatalf("snapshot truncated to %d of %d bytes was accepted", size, len(snapshot))
+	for size := range len(snapshot.Root) {
+		if _, err := state.New(identities.Genesis, n.store, &paged.Snapshot{Root: snapshot.Root[:size], Pages: snapshot.Pages}); err == nil {
+			t.Fatalf("root truncated to %d of %d bytes was accepted", size, len(snapshot.Root))
+		}
+	}
+	for position, page := range snapshot.Pages {
+		for size := range len(page.Data) {
+			if _, err := state.New(identities.Genesis, n.store, replacePage(snapshot, position, page.Data[:size])); err == nil {
+				t.Fatalf("page %d truncated to %d of %d bytes was accepted", position, size, len(page.Data))
+			}
 		}
 	}
 	n.submitRequests(request{"1", "a", "m"})
@@ -118,11 +127,33 @@ func TestSnapshotMustMatchClusterAndLog(t *testing.T) {
 	}
 }
 
+func replacePage(snapshot *paged.Snapshot, position int, data []byte) *paged.Snapshot {
+	pages := slices.Clone(snapshot.Pages)
+	pages[position] = &paged.Page{Data: data[:min(len(data), paged.MaxPageSize)]}
+	return &paged.Snapshot{Root: snapshot.Root, Pages: pages}
+}
+
+// The input is a root without pages, or replaces the root or one page of a valid snapshot.
 func FuzzRestoreSnapshot(f *testing.F) {
-	n := newReadyNode(f)
+	n := newNode(f)
+	n.blockVersion = protocol.BlockVersion4
+	n.applyOperations(governance.CreateKeys([]string{"a"}), backendAdded, governance.GrantKeys("backend", []string{"a"}))
+	n.runCeremonies(protocol.AllParties)
+	f.Add(n.MarshalSnapshot().Root, -2)
+	n.blockVersion = 0
 	n.submitRequests(request{"1", "a", "m"})
-	f.Add(n.MarshalSnapshot())
-	f.Fuzz(func(t *testing.T, snapshot []byte) {
+	valid := n.MarshalSnapshot()
+	f.Add(valid.Root, -1)
+	for position, page := range valid.Pages {
+		f.Add(page.Data, position)
+	}
+	f.Fuzz(func(t *testing.T, data []byte, position int) {
+		snapshot := &paged.Snapshot{Root: data}
+		if position == -1 {
+			snapshot.Pages = valid.Pages
+		} else if position >= 0 {
+			snapshot = replacePage(valid, position%len(valid.Pages), data)
+		}
 		machine, err := state.New(identities.Genesis, n.store, snapshot)
 		if err != nil {
 			return

@@ -185,6 +185,7 @@ func (s *requestSequencer) addRequest(position int, request *protocol.Request) (
 		RequestID:        request.ID,
 		AttachmentOffset: request.OpeningOffset,
 		Attachment:       request.Opening,
+		KeyNumber:        uint32(number) + 1,
 	})
 	return loggedRequest{index: index, requestID: request.ID, keyID: request.KeyID, salt: request.Opening[:protocol.SaltSize], commitment: entry.Commitment}, nil
 }

@@ -35,6 +35,11 @@ func (m *Machine) startRulesIfDue(origin location, envelopes []*Prepared) error 
 	if err := m.appendEntries(origin, entries); err != nil {
 		return err
 	}
+	m.beginGovernanceChange()
+	if m.ledger.GetRulesVersion() < protocol.BlockVersion5 && m.blockVersion >= protocol.BlockVersion5 {
+		m.ledger.CanonicalizeTables(m.timestampMS)
+		m.schedule = newSnapshotSchedule()
+	}
 	// A client that saw the new rules without the decision would be told that its activation came too late.
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -21,7 +21,7 @@ func newVersion2Node(t testing.TB) *node {
 
 func TestRulesStartAtFirstBlockOfVersion3(t *testing.T) {
 	n := newVersion2Node(t)
-	if version := n.MarshalSnapshot()[0]; version != 3 {
+	if version := n.MarshalSnapshot().Root[0]; version != 3 {
 		t.Fatalf("snapshot has version %d before the rules entry, expected 3", version)
 	}
 	n.restoreFromSnapshot()

@@ -12,6 +12,7 @@ import (
 	"github.com/purlane/custody/internal/crypto/dkg"
 	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/platform/paged"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -20,14 +21,27 @@ const (
 	// memberships, so a replay yields the bytes that were first stored at that height.
 	snapshotVersion3 = 3
 	snapshotVersion4 = 4
+	// snapshotVersion5 is the format from block version 5, which has pages.
+	snapshotVersion5 = 5
 	// Upper estimates of encoded sizes, to allocate a snapshot once.
 	estimatedKeySize      = 512
 	estimatedEnvelopeSize = 64
 )
 
-// MarshalSnapshot returns the state after the latest block. Replicas that have
-// applied the same blocks return the same bytes.
-func (m *Machine) MarshalSnapshot() []byte {
+// CaptureSnapshot returns a function that encodes the state after the latest block. It may run at
+// any later time, on any goroutine. Replicas that have applied the same blocks get the same bytes.
+func (m *Machine) CaptureSnapshot() func() *paged.Snapshot {
+	if m.ledger.GetRulesVersion() >= protocol.BlockVersion5 {
+		return m.capturePagedSnapshot()
+	}
+	snapshot := &paged.Snapshot{Root: m.marshalWithoutPages()}
+	return func() *paged.Snapshot { return snapshot }
+}
+
+// MarshalSnapshot returns the state after the latest block.
+func (m *Machine) MarshalSnapshot() *paged.Snapshot { return m.CaptureSnapshot()() }
+
+func (m *Machine) marshalWithoutPages() []byte {
 	registry := m.registry.Marshal()
 	builder := cryptobyte.NewBuilder(make([]byte, 0,
 		len(registry)+estimatedKeySize*m.ledger.CountKeys()+estimatedEnvelopeSize*len(m.applied.byExpiry)))
@@ -35,19 +49,10 @@ func (m *Machine) MarshalSnapshot() []byte {
 	if len(m.rulesIndexes) == 0 {
 		version = snapshotVersion3
 	}
-	builder.AddUint8(version)
-	builder.AddBytes(m.clusterID[:])
-	builder.AddUint64(m.log.GetSize())
-	builder.AddUint64(m.timestampMS)
+	m.addHeader(builder, version)
 	addSized(builder, registry)
 	m.ledger.MarshalSnapshot(builder)
-
-	if m.logKey == nil {
-		builder.AddUint32(0)
-	} else {
-		builder.AddUint32(1)
-		addGroupKey(builder, m.logKey)
-	}
+	m.addLogKey(builder)
 	builder.AddUint32(uint32(len(m.activationOrder)))
 	for _, key := range m.activationOrder {
 		builder.AddUint32(uint32(key.ordinal))
@@ -56,6 +61,33 @@ func (m *Machine) MarshalSnapshot() []byte {
 		builder.AddUint64(m.table.Get(key.number).ActivationIndex)
 		builder.AddUint64(m.table.GetHead(key.number))
 	}
+	m.addHistory(builder)
+	addAppliedEnvelopes(builder, m.applied.copyEnvelopes())
+	m.ledger.MarshalMemberships(builder)
+	if version == snapshotVersion4 {
+		m.addRules(builder)
+	}
+	return builder.BytesOrPanic()
+}
+
+func (m *Machine) addHeader(builder *cryptobyte.Builder, version uint8) {
+	builder.AddUint8(version)
+	builder.AddBytes(m.clusterID[:])
+	builder.AddUint64(m.log.GetSize())
+	builder.AddUint64(m.timestampMS)
+}
+
+func (m *Machine) addLogKey(builder *cryptobyte.Builder) {
+	if m.logKey == nil {
+		builder.AddUint32(0)
+	} else {
+		builder.AddUint32(1)
+		addGroupKey(builder, m.logKey)
+	}
+}
+
+// addHistory writes the holders, the ceremony indexes and the decisions.
+func (m *Machine) addHistory(builder *cryptobyte.Builder) {
 	builder.AddUint32(uint32(len(m.holders)))
 	for _, ceremonyID := range slices.Sorted(maps.Keys(m.holders)) {
 		builder.AddUint64(ceremonyID)
@@ -72,20 +104,29 @@ func (m *Machine) MarshalSnapshot() []byte {
 			builder.AddUint8(0)
 		}
 	}
-	builder.AddUint32(uint32(len(m.applied.byExpiry)))
-	for _, envelope := range m.applied.listEnvelopes() {
+}
+
+func (m *Machine) readHistory(input *cryptobyte.String) bool {
+	return governance.ReadLists(input, m.readHolders, newIndexReader(&m.ceremonyIndexes), m.readDecision)
+}
+
+// addAppliedEnvelopes sorts envelopes by digest.
+func addAppliedEnvelopes(builder *cryptobyte.Builder, envelopes []appliedEnvelope) {
+	slices.SortFunc(envelopes, func(a, b appliedEnvelope) int { return bytes.Compare(a.digest[:], b.digest[:]) })
+	builder.AddUint32(uint32(len(envelopes)))
+	for _, envelope := range envelopes {
 		builder.AddUint64(envelope.notAfterMS)
 		builder.AddBytes(envelope.digest[:])
 	}
-	m.ledger.MarshalMemberships(builder)
-	if version == snapshotVersion4 {
-		addIndexes(builder, m.rulesIndexes)
-		m.ledger.MarshalRules(builder)
-	}
-	if m.ledger.GetRulesVersion() >= protocol.BlockVersion5 {
-		m.marshalRoots(builder)
-	}
-	return builder.BytesOrPanic()
+}
+
+func (m *Machine) addRules(builder *cryptobyte.Builder) {
+	addIndexes(builder, m.rulesIndexes)
+	m.ledger.MarshalRules(builder)
+}
+
+func (m *Machine) readRules(input *cryptobyte.String) bool {
+	return governance.ReadLists(input, newIndexReader(&m.rulesIndexes)) && m.ledger.ReadRules(input)
 }
 
 func addIndexes(builder *cryptobyte.Builder, indexes []uint64) {
@@ -129,43 +170,56 @@ func readGroupKey(input *cryptobyte.String, key *frost.GroupKey) bool {
 	return input.CopyBytes(key.PublicKey[:]) && readSized(input, &key.Commitments)
 }
 
-// IsForeignSnapshot reports whether a result of MarshalSnapshot names another cluster than that of membership.
+// IsForeignSnapshot reports whether the root of a snapshot names another cluster than that of membership.
 func IsForeignSnapshot(membership *protocol.Membership, snapshot cryptobyte.String) bool {
 	var clusterID protocol.Digest
 	return snapshot.Skip(1) && snapshot.CopyBytes(clusterID[:]) && clusterID != membership.GetEpoch(0).ClusterID()
 }
 
+var errMalformedSnapshot = errors.New("encoding is truncated or inconsistent")
+
 // restoreSnapshot fills a new machine and returns the snapshot's log size.
-func (m *Machine) restoreSnapshot(input cryptobyte.String) (logSize uint64, err error) {
+func (m *Machine) restoreSnapshot(snapshot *paged.Snapshot) (logSize uint64, err error) {
+	input := cryptobyte.String(snapshot.Root)
 	var version uint8
-	if !input.ReadUint8(&version) || version != snapshotVersion3 && version != snapshotVersion4 {
-		return 0, fmt.Errorf("version is %d, expected %d or %d", version, snapshotVersion3, snapshotVersion4)
+	if !input.ReadUint8(&version) || version < snapshotVersion3 || version > snapshotVersion5 {
+		return 0, fmt.Errorf("version is %d, expected %d to %d", version, snapshotVersion3, snapshotVersion5)
 	}
 	var clusterID protocol.Digest
-	var registry []byte
-	if !input.CopyBytes(clusterID[:]) || !input.ReadUint64(&logSize) || !input.ReadUint64(&m.timestampMS) || !readSized(&input, &registry) {
+	if !input.CopyBytes(clusterID[:]) || !input.ReadUint64(&logSize) || !input.ReadUint64(&m.timestampMS) {
 		return 0, errors.New("header is truncated")
 	}
 	if clusterID != m.clusterID {
 		return 0, fmt.Errorf("cluster ID is %s, expected %s", clusterID, m.clusterID)
 	}
-	if m.ledger, err = governance.ParseLedger(m.genesis, &input); err != nil {
-		return 0, err
+	if version == snapshotVersion5 {
+		err = m.restorePagedSnapshot(input, snapshot.Pages)
+	} else {
+		err = m.restoreWithoutPages(input, version)
 	}
-	m.table = m.ledger.GetKeyTable()
-	ok := governance.ReadLists(&input, m.readLogKey, m.readKey, m.readHolders, newIndexReader(&m.ceremonyIndexes), m.readDecision, m.readAppliedEnvelope) &&
-		m.ledger.ReadMemberships(&input)
-	if ok && version == snapshotVersion4 {
-		ok = governance.ReadLists(&input, newIndexReader(&m.rulesIndexes)) && m.ledger.ReadRules(&input)
+	if rulesVersion := m.ledger.GetRulesVersion(); err == nil && (version == snapshotVersion5) != (rulesVersion >= protocol.BlockVersion5) {
+		return 0, fmt.Errorf("version is %d, which does not match the block version %d of its rules", version, rulesVersion)
 	}
-	if ok && m.ledger.GetRulesVersion() >= protocol.BlockVersion5 {
-		ok = m.readRoots(&input)
+	return logSize, err
+}
+
+func (m *Machine) restoreWithoutPages(input cryptobyte.String, version uint8) error {
+	var registry []byte
+	if !readSized(&input, &registry) {
+		return errMalformedSnapshot
 	}
+	ledger, err := governance.ParseLedger(m.genesis, &input)
+	if err != nil {
+		return err
+	}
+	m.ledger, m.table = ledger, ledger.GetKeyTable()
+	ok := governance.ReadLists(&input, m.readLogKey, m.readKey) && m.readHistory(&input) && governance.ReadLists(&input, m.readAppliedEnvelope) &&
+		m.ledger.ReadMemberships(&input) && (version == snapshotVersion3 || m.readRules(&input))
 	if !ok || !input.Empty() {
-		return 0, errors.New("encoding is truncated or inconsistent")
+		return errMalformedSnapshot
 	}
 	m.registry, err = dkg.UnmarshalRegistry(m.ledger.GetMembership(), registry)
-	return logSize, err
+	return err
 }
 
 func (m *Machine) readLogKey(input *cryptobyte.String) bool {

@@ -98,6 +98,8 @@ type leaf struct {
 	secret []byte
 	// opening locates the salt and message of a request.
 	opening locator
+	// keyNumber is that of a request's public key in the keyDictionary, or 0.
+	keyNumber uint32
 }
 
 func (l *leaf) isRequest() bool { return l.data[0] == receipt.TypeRequest }
@@ -120,16 +122,18 @@ func (c *chunk) setLeaf(position uint64, value leaf) bool {
 // key number, entry length and secret length; the entry; the secret; and for a
 // request, the varints of its locator, relative to the previous one. If the
 // key number is not 0, it replaces the request's public key.
-func appendLeaves(buffer []byte, leaves []leaf, keyNumbers map[[32]byte]uint64) []byte {
+func appendLeaves(buffer []byte, leaves []leaf, dictionary *keyDictionary) []byte {
+	// In a loop of their own, the dictionary's cache misses overlap.
+	var isAbbreviated [fanOut]bool
+	for i := range leaves {
+		isAbbreviated[i] = dictionary.canAbbreviate(&leaves[i])
+	}
 	var previous locator
 	for i := range leaves {
 		value := &leaves[i]
 		prefix, suffix, keyNumber := value.data, []byte(nil), uint64(0)
-		if value.isRequest() && len(value.data) >= publicKeyEnd {
-			keyNumber = keyNumbers[[32]byte(value.data[publicKeyOffset:])]
-		}
-		if keyNumber > 0 {
-			prefix, suffix = value.data[:publicKeyOffset], value.data[publicKeyEnd:]
+		if isAbbreviated[i] {
+			prefix, suffix, keyNumber = value.data[:publicKeyOffset], value.data[publicKeyEnd:], uint64(value.keyNumber)
 		}
 		buffer = appendVarints(buffer, keyNumber, uint64(len(prefix)+len(suffix)), uint64(len(value.secret)))
 		buffer = append(append(append(buffer, prefix...), suffix...), value.secret...)
@@ -163,12 +167,12 @@ func readVarints(input *cryptobyte.String, values ...*uint64) bool {
 var errMalformedChunk = errors.New("chunk is malformed")
 
 // parseLeaves fills leaves from input, which they do not alias.
-func parseLeaves(leaves []leaf, input cryptobyte.String, publicKeys [][32]byte) error {
+func parseLeaves(leaves []leaf, input cryptobyte.String, dictionary *keyDictionary) error {
 	buffer := make([]byte, 0, len(input)+32*len(leaves))
 	var previous locator
 	for i := range leaves {
 		var keyNumber, entryLength, secretLength uint64
-		if !readVarints(&input, &keyNumber, &entryLength, &secretLength) || keyNumber > uint64(len(publicKeys)) {
+		if !readVarints(&input, &keyNumber, &entryLength, &secretLength) || keyNumber > uint64(dictionary.count) {
 			return errMalformedChunk
 		}
 		var data, secret []byte
@@ -176,11 +180,11 @@ func parseLeaves(leaves []leaf, input cryptobyte.String, publicKeys [][32]byte) 
 			return errMalformedChunk
 		}
 		if keyNumber > 0 {
-			buffer, data = append(append(buffer, data[:publicKeyOffset]...), publicKeys[keyNumber-1][:]...), data[publicKeyOffset:]
+			buffer, data = append(append(buffer, data[:publicKeyOffset]...), dictionary.getKey(uint32(keyNumber))[:]...), data[publicKeyOffset:]
 		}
 		buffer = append(append(buffer, data...), secret...)
 		entryEnd, end := len(buffer)-len(secret), len(buffer)
-		leaves[i], buffer = leaf{data: buffer[:entryEnd:entryEnd], secret: buffer[entryEnd:end:end]}, buffer[end:]
+		leaves[i], buffer = leaf{data: buffer[:entryEnd:entryEnd], secret: buffer[entryEnd:end:end], keyNumber: uint32(keyNumber)}, buffer[end:]
 		if leaves[i].isRequest() {
 			var heightDistance, position, distance, length uint64
 			if !readVarints(&input, &heightDistance, &position, &distance, &length) {
@@ -197,9 +201,9 @@ func parseLeaves(leaves []leaf, input cryptobyte.String, publicKeys [][32]byte) 
 }
 
 // parseChunk decodes and hashes the first leafCount leaves of a chunk.
-func parseChunk(data []byte, leafCount uint64, publicKeys [][32]byte) (*chunk, error) {
+func parseChunk(data []byte, leafCount uint64, dictionary *keyDictionary) (*chunk, error) {
 	parsed := new(chunk)
-	if err := parseLeaves(parsed.leaves[:leafCount], data, publicKeys); err != nil {
+	if err := parseLeaves(parsed.leaves[:leafCount], data, dictionary); err != nil {
 		return nil, err
 	}
 	for position := range leafCount {

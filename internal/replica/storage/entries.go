@@ -22,6 +22,9 @@ type Entry struct {
 	// AttachmentOffset, or is empty. That of a request is its salt and message.
 	Attachment       []byte
 	AttachmentOffset int
+	// KeyNumber is, for a request, the number of activation entries up to and including that of its key.
+	// With 0 the store keeps all 32 bytes of the public key. It must be the same at all parties.
+	KeyNumber uint32
 }
 
 // Record is a stored entry and its attachment, if it has one.
@@ -67,7 +70,7 @@ func (s *Store) appendEntries(height uint64, envelopePosition int, entries []Ent
 		if id := receipt.ParseRequestID(entry.Data); !bytes.Equal(id, entry.RequestID) {
 			return fmt.Errorf("entry %d contains request ID %q, but RequestID is %q", i, id, entry.RequestID)
 		}
-		value.data = copyBytes(entry.Data)
+		value.data, value.keyNumber = copyBytes(entry.Data), entry.KeyNumber
 		if length := len(entry.Attachment); length > 0 && value.isRequest() {
 			value.secret = copyBytes(entry.Attachment[:min(length, receipt.SaltSize)])
 			value.opening = locator{height, uint32(envelopePosition), uint32(entry.AttachmentOffset), uint32(length)}
@@ -81,6 +84,7 @@ func (s *Store) appendEntries(height uint64, envelopePosition int, entries []Ent
 		if len(entry.RequestID) > 0 {
 			s.pairs = append(s.pairs, idindex.Pair{Fingerprint: s.computeEntryFingerprint(live, index, entry.RequestID), Index: index})
 		} else if startsCanonicalKeys(entry.Data) {
+			s.version5Height.CompareAndSwap(0, height)
 			s.canonicalKeysBegin.CompareAndSwap(0, index+1)
 		}
 	}

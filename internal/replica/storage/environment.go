@@ -25,6 +25,8 @@ type environment struct {
 	held, archive Source
 	// permits has the pool of each Reach.
 	permits [reachCount]chan struct{}
+	// version5Height is that of the first block of version 5, or 0 until its rules entry is appended.
+	version5Height atomic.Uint64
 	// discardedFiles describes the damaged files that Open and Start found.
 	discardedFiles error
 

@@ -18,6 +18,7 @@ import (
 	"github.com/transparency-dev/merkle/testonly"
 
 	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/platform/paged"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/storage/idindex"
 	"github.com/purlane/custody/receipt"
@@ -72,7 +73,7 @@ func setFingerprintKey(t testing.TB, directory string, key [16]byte) {
 
 func newRequestEntry(id string) Entry {
 	request := receipt.RequestEntry{KeyID: []byte("key"), RequestID: []byte(id), SubmitterID: []byte("submitter")}
-	return Entry{Data: request.Append(nil), RequestID: request.RequestID}
+	return Entry{Data: request.Append(nil), RequestID: request.RequestID, KeyNumber: 1}
 }
 
 type testBlock struct {
@@ -172,7 +173,9 @@ func (c *testChain) applyBlocks(store *Store, from, to uint64) error {
 	return nil
 }
 
-func encodeTestState(height uint64) []byte { return fmt.Appendf(nil, "state at %d", height) }
+func encodeTestState(height uint64) *paged.Snapshot {
+	return &paged.Snapshot{Root: fmt.Appendf(nil, "state at %d", height)}
+}
 
 // buildStore writes the whole chain, with a snapshot at snapshotHeight, and closes the store.
 func (c *testChain) buildStore(t testing.TB, snapshotHeight uint64) (directory string) {
@@ -189,8 +192,8 @@ func (c *testChain) buildStore(t testing.TB, snapshotHeight uint64) (directory s
 func (c *testChain) resumeStore(t testing.TB, store *Store, to uint64) error {
 	t.Helper()
 	height, state := store.GetSnapshot()
-	if height > 0 && !bytes.Equal(state, encodeTestState(height)) || height > store.GetHeight() || store.GetSize() != c.blocks[height].size {
-		t.Fatalf("snapshot has height %d and state %q, but the store has height %d and size %d", height, state, store.GetHeight(), store.GetSize())
+	if height > 0 && !state.Equal(encodeTestState(height)) || height > store.GetHeight() || store.GetSize() != c.blocks[height].size {
+		t.Fatalf("snapshot has height %d and state %v, but the store has height %d and size %d", height, state, store.GetHeight(), store.GetSize())
 	}
 	return c.applyBlocks(store, height, to)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/platform/paged"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )
@@ -32,7 +33,7 @@ func TestStoredFormatsAreUnchanged(t *testing.T) {
 	}
 	entries[4] = Entry{Data: (&receipt.ActivationEntry{KeyID: []byte("key")}).Append(nil), Attachment: []byte("envel")}
 	assert.RequireNoError(t, store.AppendEntries(1, 0, entries))
-	store.SaveSnapshot(1, []byte("state"))
+	store.SaveSnapshot(1, &paged.Snapshot{Root: []byte("state")})
 	assert.RequireNoError(t, store.Close())
 
 	files := make(map[string][]byte)

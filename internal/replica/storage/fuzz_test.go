@@ -6,18 +6,21 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/purlane/custody/internal/platform/paged"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/assert"
 )
 
 func FuzzParseChunk(f *testing.F) {
-	publicKeys, keyNumbers := [][32]byte{{}}, map[[32]byte]uint64{{}: 1}
-	f.Add(appendLeaves(nil, slices.Repeat([]leaf{{newRequestEntry("id").Data, []byte("salt"), locator{9, 1, 3, 7}}, {data: []byte("entry")}}, fanOut/2), keyNumbers))
+	dictionary := &keyDictionary{keys: paged.PublicKeys{Stream: paged.NewStream(0, nil)}}
+	dictionary.addKey([32]byte{})
+	f.Add(appendLeaves(nil, slices.Repeat([]leaf{{newRequestEntry("id").Data, []byte("salt"), locator{9, 1, 3, 7}, 1}, {data: []byte("entry")}}, fanOut/2), dictionary))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		parsed, err := parseChunk(data, fanOut, publicKeys)
+		parsed, err := parseChunk(data, fanOut, dictionary)
 		if err != nil {
 			return
 		}
-		if again, err := parseChunk(appendLeaves(nil, parsed.leaves[:], keyNumbers), fanOut, publicKeys); err != nil || !reflect.DeepEqual(parsed, again) {
+		if again, err := parseChunk(appendLeaves(nil, parsed.leaves[:], dictionary), fanOut, dictionary); err != nil || !reflect.DeepEqual(parsed, again) {
 			t.Fatalf("the re-encoded chunk differs, or has error %v", err)
 		}
 	})
@@ -25,8 +28,8 @@ func FuzzParseChunk(f *testing.F) {
 
 func FuzzParseSnapshot(f *testing.F) {
 	for canonicalKeysBegin := range uint64(2) {
-		edge := treeEdge{size: 1, publicKeys: [][32]byte{{1}}, records: [levelCount][]byte{{0, 1, 0, 3}}}
-		f.Add((&snapshot{newEmptyBlock(3).Block, edge, []byte("state"), canonicalKeysBegin}).marshalFields())
+		edge := treeEdge{size: 1, keyCount: 1, keyPages: paged.Split(make([]byte, 32)), records: [levelCount][]byte{{0, 1, 0, 3}}}
+		f.Add((&snapshot{newEmptyBlock(3).Block, edge, &paged.Snapshot{Root: []byte("state")}, canonicalKeysBegin, 2, []protocol.Digest{{1}}}).marshalFields())
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if parsed, err := parseSnapshot(data); err == nil && parsed.block.Height > 0 && !bytes.Equal(parsed.marshalFields(), data) {

@@ -65,7 +65,7 @@ func (c *testChain) installTestSnapshot(t *testing.T, directory string, height u
 func copyTestSnapshot(t *testing.T, source *Store, height uint64, directory string) {
 	t.Helper()
 	assert.RequireNoError(t, durable.CreateDirectory(filepath.Join(directory, snapshotDirectory)))
-	assert.RequireNoError(t, InstallSnapshot(directory, assert.RequireValue(source.ReadSnapshot(height))))
+	installSnapshotOf(t, source, height, directory)
 }
 
 // requireJoiner checks that the live index omits the entries up to prefixHeight, and has exactly the later ones.

@@ -9,6 +9,7 @@ type storeMetrics struct {
 	syncSeconds                          prometheus.Histogram
 	snapshotSeconds                      prometheus.Histogram
 	scrubbedBytes, repairs, searchedKeys prometheus.Counter
+	snapshotBytes                        prometheus.Counter
 }
 
 func newStoreMetrics(registerer prometheus.Registerer, store *Store) storeMetrics {
@@ -40,6 +41,7 @@ func newStoreMetrics(registerer prometheus.Registerer, store *Store) storeMetric
 	return storeMetrics{
 		syncSeconds:     addHistogram("sync_seconds", "Time to make appended blocks durable."),
 		snapshotSeconds: addHistogram("snapshot_seconds", "Time to make a snapshot durable."),
+		snapshotBytes:   factory.NewCounter(prometheus.CounterOpts{Name: "custody_storage_snapshot_bytes_total", Help: "Bytes written for snapshots, with their new pages."}),
 		scrubbedBytes:   factory.NewCounter(prometheus.CounterOpts{Name: "custody_storage_scrubbed_bytes_total", Help: "Bytes verified in the background."}),
 		searchedKeys:    factory.NewCounter(prometheus.CounterOpts{Name: "custody_storage_id_index_searches_total", Help: "Lookup keys that were searched in the runs of the request ID index."}),
 		repairs:         factory.NewCounter(prometheus.CounterOpts{Name: "custody_storage_repairs_total", Help: "Damaged ranges that were repaired."}),

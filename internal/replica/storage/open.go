@@ -118,9 +118,13 @@ func (s *Store) openFiles(owner Owner, isForeignState func(state []byte) bool) (
 	if s.openedSnapshot, err = s.loadSnapshots(isForeignState); err != nil {
 		return err
 	}
-	s.snapshotSize, s.snapshotStateSize = s.openedSnapshot.edge.size, len(s.openedSnapshot.state)
+	s.snapshotSize = s.openedSnapshot.edge.size
+	if _, state := s.GetSnapshot(); state != nil {
+		s.snapshotStateSize = len(state.Root)
+	}
 	s.openedSize = s.openedSnapshot.edge.size
 	s.canonicalKeysBegin.Store(s.openedSnapshot.canonicalKeysBegin)
+	s.version5Height.Store(s.openedSnapshot.version5Height)
 	if s.blocks, err = openBlockStore(newChainTable(s.directory, s.limits.chainSegmentSize), s.limits.blockCacheBytes, s.openedSnapshot.block); err != nil {
 		return err
 	}

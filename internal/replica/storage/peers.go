@@ -18,6 +18,8 @@ const (
 	TableAttachments TableID = levelCount
 	// TableBlocks is numbered by height.
 	TableBlocks TableID = levelCount + 1
+	// TablePages has the pages of the snapshots. A range of it is one page, which Digest names.
+	TablePages TableID = levelCount + 8
 )
 
 // RecordRange is Count records from First. Blocks are in descending order,
@@ -27,6 +29,7 @@ type RecordRange struct {
 	First, Count uint64
 	// IsLocalOnly asks a peer to answer from its disk, and not from its archive.
 	IsLocalOnly bool
+	Digest      protocol.Digest
 }
 
 // ErrUnprovenRequest rejects a response without blaming its sender: its first block is not

@@ -123,6 +123,9 @@ func (l locator) selectBytes(envelope []byte) ([]byte, error) {
 // ExportRecords returns a prefix of requested for a peer. It ends with the record
 // that reaches byteLimit, or before one that is unavailable or damaged.
 func (s *Store) ExportRecords(requested RecordRange, byteLimit int) [][]byte {
+	if requested.Table == TablePages {
+		return s.exportPage(requested.Digest)
+	}
 	ctx, cancel := context.WithTimeout(s.ctx, exportTimeout)
 	defer cancel()
 	reader := s.NewReader(ctx, ReachArchive)

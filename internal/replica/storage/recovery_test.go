@@ -18,6 +18,7 @@ import (
 
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/platform/durable/durabletest"
+	"github.com/purlane/custody/internal/platform/paged"
 	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/suite"
 )
@@ -136,7 +137,7 @@ func requireStopped(t *testing.T, store *Store, cause error) {
 	t.Helper()
 	<-store.GetFailed()
 	size, height := store.GetSize(), store.GetHeight()
-	store.SaveSnapshot(height, []byte("after the failure"))
+	store.SaveSnapshot(height, &paged.Snapshot{Root: []byte("after the failure")})
 	_, syncErr := store.SyncBlocks()
 	for i, err := range []error{syncErr, store.AppendBlock(newEmptyBlock(height+1), nil), store.AppendEntries(0, 0, []Entry{{Data: []byte{3}}}), store.Err(), store.Close()} {
 		if !errors.Is(err, cause) {

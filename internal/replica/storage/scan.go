@@ -107,7 +107,7 @@ func (s *logScan) scanRecord(level int, number uint64, record []byte) error {
 		return nil
 	}
 	var leaves [fanOut]leaf
-	if err := parseLeaves(leaves[:], record, s.head.publicKeys); err != nil {
+	if err := parseLeaves(leaves[:], record, &s.head.dictionary); err != nil {
 		return err
 	}
 	return s.scanLeaves(number, leaves[:])

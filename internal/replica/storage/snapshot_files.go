@@ -14,6 +14,7 @@ import (
 	"syscall"
 
 	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/platform/paged"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -44,16 +45,19 @@ func getSnapshotPath(directory string, height uint64) string {
 // snapshotSet is the files of the snapshots.
 type snapshotSet struct {
 	*environment
-	repairer       *repairer
+	repairer *repairer
+	// openedSnapshot has no state. That is in openedState, which does not retain it for long.
 	openedSnapshot *snapshot
+	openedState    atomic.Pointer[paged.Snapshot]
 	// highestSnapshotHeight is that of openedSnapshot, or of a later snapshot that the start could not read.
 	highestSnapshotHeight uint64
 	// snapshots lists the files, oldest first.
 	snapshots atomic.Pointer[[]SnapshotInfo]
-	// mutex serializes changes of the files, and guards lastSnapshot,
-	// from which the newest is written again if it is damaged.
-	mutex        sync.Mutex
+	// mutex serializes changes of the files, and guards the fields below.
+	mutex sync.Mutex
+	// lastSnapshot is the newest, whose files are written again if they are damaged.
 	lastSnapshot *snapshot
+	pages        pageFiles
 }
 
 // otherFile is a file in snapshotDirectory that is not an intact snapshot of this cluster.
@@ -75,17 +79,33 @@ func getHighestSnapshotHeight(last *snapshot, others []otherFile) uint64 {
 	return highest
 }
 
+// storedSnapshot is a snapshot whose own file is intact.
+type storedSnapshot struct {
+	*snapshot
+	info SnapshotInfo
+}
+
+// summarizeSnapshots returns the last snapshot, or the empty one, and describes all.
+func summarizeSnapshots(stored []storedSnapshot) (last *snapshot, infos []SnapshotInfo) {
+	last = &snapshot{block: new(protocol.Block)}
+	for _, next := range stored {
+		last, infos = next.snapshot, append(infos, next.info)
+	}
+	return last, infos
+}
+
 // readSnapshots returns the last intact snapshot, or the empty one, and lists
-// the intact snapshots and all other files.
+// the intact snapshots and all other files. It reads no page.
 func readSnapshots(directory string) (last *snapshot, intact []SnapshotInfo, others []otherFile, err error) {
-	return readOwnSnapshots(directory, nil)
+	stored, others, err := readOwnSnapshots(directory, nil)
+	last, intact = summarizeSnapshots(stored)
+	return last, intact, others, err
 }
 
 // readOwnSnapshots also counts the snapshots of another cluster as other files. It fails if all are
 // such, because the configuration may then be wrong, and not the store.
-func readOwnSnapshots(directory string, isForeignState func(state []byte) bool) (last *snapshot, intact []SnapshotInfo, others []otherFile, err error) {
+func readOwnSnapshots(directory string, isForeignState func(state []byte) bool) (intact []storedSnapshot, others []otherFile, err error) {
 	var foreignPaths []string
-	last = &snapshot{block: new(protocol.Block)}
 	files, err := os.ReadDir(filepath.Join(directory, snapshotDirectory))
 	for _, file := range files {
 		path := filepath.Join(directory, snapshotDirectory, file.Name())
@@ -99,30 +119,37 @@ func readOwnSnapshots(directory string, isForeignState func(state []byte) bool) 
 			parsed, err = parseSnapshot(encoded)
 		}
 		if err != nil {
-			return nil, nil, nil, err
+			return nil, nil, err
 		}
-		if isForeignState != nil && isForeignState(parsed.state) {
+		if isForeignState != nil && isForeignState(parsed.state.Root) {
 			foreignPaths, others = append(foreignPaths, path), append(others, otherFile{path: path})
 			continue
 		}
-		last, intact = parsed, append(intact, parsed.describeEncoding(encoded))
+		intact = append(intact, storedSnapshot{parsed, parsed.describeEncoding(encoded)})
 	}
 	if len(foreignPaths) > 0 && len(intact) == 0 {
-		return nil, nil, nil, fmt.Errorf("the snapshots %q are of another cluster; if the configuration names the right data directory and genesis file, delete them", foreignPaths)
+		return nil, nil, fmt.Errorf("the snapshots %q are of another cluster; if the configuration names the right data directory and genesis file, delete them", foreignPaths)
 	}
-	return last, intact, others, err
+	return intact, others, err
 }
 
 // loadSnapshots removes the other files, except in a store that is opened offline:
 // there they must fail each check until the replica has run. It keeps an unreadable snapshot above
 // the last intact one for the next start: once blocks are archived, no replay can restore its state.
 func (s *snapshotSet) loadSnapshots(isForeignState func(state []byte) bool) (*snapshot, error) {
-	last, intact, others, err := readOwnSnapshots(s.directory, isForeignState)
-	s.snapshots.Store(&intact)
-	s.lastSnapshot = last
-	if last != nil {
-		s.highestSnapshotHeight = getHighestSnapshotHeight(last, others)
+	stored, others, err := readOwnSnapshots(s.directory, isForeignState)
+	if err != nil {
+		return nil, err
 	}
+	stored, incomplete, err := s.loadPages(stored)
+	if err != nil {
+		return nil, err
+	}
+	others = append(others, incomplete...)
+	last, intact := summarizeSnapshots(stored)
+	s.snapshots.Store(&intact)
+	s.lastSnapshot, s.highestSnapshotHeight = last, getHighestSnapshotHeight(last, others)
+	s.openedState.Store(last.state)
 	for _, other := range others {
 		path := other.path
 		if other.isUnreadable && path > getSnapshotPath(s.directory, last.block.Height) {
@@ -132,13 +159,15 @@ func (s *snapshotSet) loadSnapshots(isForeignState func(state []byte) bool) (*sn
 		}
 		if filepath.Ext(path) == snapshotExtension {
 			s.logger.Warn("discarding the snapshot, which is corrupt or of another cluster", "path", path)
-			s.discardedFiles = errors.Join(s.discardedFiles, durable.NewCorruptError("%s fails its checksum, or is of another cluster", path))
+			s.discardedFiles = errors.Join(s.discardedFiles, durable.NewCorruptError("%s fails its checksum, lacks an intact page, or is of another cluster", path))
 		}
 		if s.peers != nil {
 			err = errors.Join(err, os.Remove(path))
 		}
 	}
-	return last, err
+	opened := *last
+	opened.state = nil
+	return &opened, err
 }
 
 // writeSnapshotFile first creates the directory of the snapshots, if an operator has deleted it.
@@ -153,12 +182,18 @@ func writeSnapshotFile(directory string, height uint64, encoded []byte) error {
 func (s *snapshotSet) addSnapshotFile(added *snapshot) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.lastSnapshot = added
-	encoded := added.marshalFields()
-	err := writeSnapshotFile(s.directory, added.block.Height, encoded)
-	if err != nil {
+	if err := s.addPages(added); err != nil {
 		return err
 	}
+	s.lastSnapshot = added
+	s.openedState.Store(nil)
+	encoded := added.marshalFields()
+	if err := writeSnapshotFile(s.directory, added.block.Height, encoded); err != nil {
+		return err
+	}
+	s.metrics.snapshotBytes.Add(float64(len(encoded)))
+	// That write has made the earlier removals durable, so no snapshot can return without its pages.
+	err := s.removeUnusedPages(added)
 	retained := slices.DeleteFunc(slices.Clone(s.ListSnapshots()), func(info SnapshotInfo) bool { return info.Height == added.block.Height })
 	retained = append(retained, added.describeEncoding(encoded))
 	for ; len(retained) > RetainedSnapshotCount; retained = retained[1:] {
@@ -195,15 +230,22 @@ func (s *snapshotSet) scrubSnapshots() error {
 	return nil
 }
 
-// repairSnapshots writes the newest snapshot again if it is damaged, and removes
-// the other damaged ones.
+// repairSnapshots writes the damaged files of the newest snapshot again, and removes
+// the other damaged snapshots.
 func (s *snapshotSet) repairSnapshots() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	lostPages, err := s.repairPages()
+	if err != nil {
+		return err
+	}
 	var retained []SnapshotInfo
 	for _, info := range s.ListSnapshots() {
 		path := getSnapshotPath(s.directory, info.Height)
 		_, err := s.ReadSnapshot(info.Height)
+		if slices.ContainsFunc(s.pages.digestsByHeight[info.Height], func(digest protocol.Digest) bool { return lostPages[digest] }) {
+			err = ErrCorrupt
+		}
 		switch {
 		case !errors.Is(err, ErrCorrupt):
 			retained = append(retained, info)
@@ -225,11 +267,11 @@ func (s *snapshotSet) repairRange(uint64) error {
 	if err := s.repairSnapshots(); err != nil {
 		return err
 	}
-	return s.scrubSnapshots()
+	return errors.Join(s.scrubSnapshots(), s.scrubPages(0))
 }
 
 // checkNewestSnapshot fails, and schedules the repair, if the file of the newest snapshot is
-// missing or has another size. Once blocks are archived, no replay can restore its state.
+// missing or has another size, or a page is missing. Once blocks are archived, no replay can restore its state.
 func (s *snapshotSet) checkNewestSnapshot() error {
 	snapshots := s.ListSnapshots()
 	if len(snapshots) == 0 {
@@ -237,17 +279,18 @@ func (s *snapshotSet) checkNewestSnapshot() error {
 	}
 	newest := snapshots[len(snapshots)-1]
 	file, err := os.Stat(getSnapshotPath(s.directory, newest.Height))
-	if err == nil && uint64(file.Size()) == durable.HeaderSize+newest.ByteCount+durable.ChecksumSize {
+	if err == nil && uint64(file.Size()) == durable.HeaderSize+newest.ByteCount+durable.ChecksumSize && s.hasNewestPages() {
 		return nil
 	}
-	return s.repairer.checkRead(dataRange{kind: snapshotRange}, s.scrubSnapshots())
+	return s.repairer.checkRead(dataRange{kind: snapshotRange}, errors.Join(s.scrubSnapshots(), s.scrubPages(0)))
 }
 
 // InstallSnapshot makes another party's snapshot, which the caller has
 // authenticated, the only one of the closed store in directory. The next Start
 // fetches what the store lacks of it. The stored history may be forged, so stored
 // entries, blocks and pairs of the index stay only where they match the snapshot.
-func InstallSnapshot(directory string, encoded []byte) error {
+// pages has those of ListPageDigests.
+func InstallSnapshot(directory string, encoded []byte, pages ...*paged.Page) error {
 	installed, err := parseSnapshot(encoded)
 	if err != nil {
 		return err
@@ -259,6 +302,9 @@ func InstallSnapshot(directory string, encoded []byte) error {
 	defer lock.Close()
 	previous, replaced, others, err := readSnapshots(directory)
 	if err != nil {
+		return err
+	}
+	if err := installPages(directory, installed.pageDigests, pages); err != nil {
 		return err
 	}
 	var file progressFile

@@ -8,8 +8,16 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/purlane/custody/internal/platform/paged"
 	"github.com/purlane/custody/test/assert"
 )
+
+// captureFunc is a StateSource that is never due by itself.
+type captureFunc func() *paged.Snapshot
+
+func (captureFunc) IsSnapshotDue() bool { return false }
+
+func (f captureFunc) CaptureSnapshot() func() *paged.Snapshot { return f }
 
 func TestLargeStateHalvesTheSnapshotRate(t *testing.T) {
 	for stateSize, expected := range map[int][]uint64{largeStateSize: {1, 2, 3}, largeStateSize + 1: {1, 2}} {
@@ -22,10 +30,10 @@ func TestLargeStateHalvesTheSnapshotRate(t *testing.T) {
 			}
 			assert.RequireNoError(t, store.AppendBlock(newEmptyBlock(height), nil))
 			assert.RequireNoError(t, store.AppendEntries(height, 0, entries))
-			store.SaveSnapshotIfDue(height, func() []byte {
+			store.SaveSnapshotIfDue(height, captureFunc(func() *paged.Snapshot {
 				dueHeights = append(dueHeights, height)
-				return make([]byte, stateSize)
-			})
+				return &paged.Snapshot{Root: make([]byte, stateSize)}
+			}))
 		}
 		if !slices.Equal(dueHeights, expected) {
 			t.Errorf("a state of %d bytes was saved at heights %v, expected %v", stateSize, dueHeights, expected)
@@ -39,7 +47,7 @@ func TestForeignSnapshotIsDiscarded(t *testing.T) {
 	directory := chain.buildStore(t, 10)
 	assert.RequireNoError(t, os.Rename(getSnapshotPath(newTestChain(2, 12).buildStore(t, 12), 12), getSnapshotPath(directory, 12)))
 	openStore := func(directory string) (*Store, error) {
-		isForeignState := func(state []byte) bool { return bytes.Equal(state, encodeTestState(12)) }
+		isForeignState := func(state []byte) bool { return bytes.Equal(state, encodeTestState(12).Root) }
 		return openWithLimits(t.Context(), directory, Options{Owner: testOwner, Peers: newTestPeers(t, nil), IsForeignState: isForeignState, Logger: slog.New(slog.DiscardHandler)}, testLimits)
 	}
 	store := assert.RequireValue(openStore(copyDirectory(t, directory)))

@@ -202,6 +202,8 @@ func (id TableID) String() string {
 	switch id {
 	case TableBlocks:
 		return "the chain"
+	case TablePages:
+		return "the pages"
 	case TableAttachments:
 		return "the attachments"
 	default:

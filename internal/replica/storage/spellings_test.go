@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/platform/paged"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
@@ -79,7 +80,7 @@ func TestIndexKeysStartAtTheRulesEntry(t *testing.T) {
 		store := openTestStore(t, directory)
 		assert.RequireNoError(t, store.AppendBlock(newEmptyBlock(1), nil))
 		assert.RequireNoError(t, store.AppendEntries(1, 0, entries[:snapshotSize]))
-		store.SaveSnapshot(1, []byte("state"))
+		store.SaveSnapshot(1, &paged.Snapshot{Root: []byte("state")})
 		assert.RequireNoError(t, store.AppendEntries(1, 0, entries[snapshotSize:]))
 		checkStore(t, store)
 		assert.RequireNoError(t, store.Close())

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math"
 	"sync"
 	"time"
 
@@ -63,7 +64,7 @@ type Store struct {
 	// snapshotSize is the tree size of the last snapshot, and snapshotStateSize the bytes of its state.
 	snapshotSize      uint64
 	snapshotStateSize int
-	pendingSnapshot   chan *snapshot
+	pendingSnapshot   chan pendingSnapshot
 }
 
 // newStore connects the components, whose files are not open yet.
@@ -91,7 +92,7 @@ func newStore(shared *environment, lock io.Closer) *Store {
 			environment: shared, repairer: repairs, chain: chain, log: log, index: index, snapshots: snapshots,
 			verified: map[segmentID]fs.FileInfo{}, warnings: rate.Sometimes{Interval: time.Minute},
 		},
-		lock: lock, pendingSnapshot: make(chan *snapshot, 1),
+		lock: lock, pendingSnapshot: make(chan pendingSnapshot, 1),
 	}
 }
 
@@ -106,7 +107,7 @@ func (s *Store) BindRepairWaits(ctx context.Context) (unbind func()) {
 // reveals: files that Open had to discard, blocks that a damaged one separates
 // from the chain, and the remaining pages of the index.
 func (s *Store) CheckFiles(ctx context.Context) error {
-	if err := errors.Join(s.discardedFiles, s.ids.CheckOpenedFiles()); err != nil {
+	if err := errors.Join(s.discardedFiles, s.ids.CheckOpenedFiles(), s.scrubPages(math.MaxInt)); err != nil {
 		return err
 	}
 	cursor := s.blocks.table.NewCursor()
@@ -122,7 +123,7 @@ func (s *Store) CheckFiles(ctx context.Context) error {
 
 func (s *Store) scrubSnapshotsRepeatedly() {
 	for wait.SleepFor(s.ctx, s.limits.snapshotScrubInterval) == nil {
-		_ = s.repairer.checkRead(dataRange{kind: snapshotRange}, s.scrubSnapshots())
+		_ = s.repairer.checkRead(dataRange{kind: snapshotRange}, errors.Join(s.scrubSnapshots(), s.scrubPages(pagesPerScrubStep)))
 		_ = s.scrubProgress() // A failure has stopped the store.
 	}
 }

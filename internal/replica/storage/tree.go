@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/platform/paged"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -41,8 +42,6 @@ type tree struct {
 
 	// hashMutex serializes hashQueuedLeaves, and guards the remaining fields.
 	hashMutex sync.Mutex
-	// keyNumbers maps each element of treeHead.publicKeys to its position plus 1.
-	keyNumbers map[[32]byte]uint64
 	// unwritten has the records of each level that the running append has completed.
 	unwritten [levelCount][][]byte
 	buffer    []byte
@@ -55,10 +54,9 @@ type tree struct {
 // later version only adds to its incomplete ones, so readers take no lock.
 type treeHead struct {
 	*tree
-	size uint64
-	root [32]byte
-	// publicKeys has the key of each activation entry.
-	publicKeys [][32]byte
+	size       uint64
+	root       [32]byte
+	dictionary keyDictionary
 	edgeChunk  *chunk
 	// edgeBranches is indexed by level, from 1.
 	edgeBranches [levelCount]*branch
@@ -68,8 +66,10 @@ type treeHead struct {
 
 // treeEdge is the encoding of a head.
 type treeEdge struct {
-	size       uint64
-	publicKeys [][32]byte
+	size uint64
+	// keyPages has the keyCount keys of the dictionary.
+	keyCount uint32
+	keyPages []*paged.Page
 	// records has the incomplete record of each level.
 	records [levelCount][]byte
 }
@@ -82,14 +82,16 @@ func countRecords(size uint64, level int) uint64 { return size >> (fanOutBits * 
 func countEdgeChildren(size uint64, level int) uint64 { return countRecords(size, level-1) % fanOut }
 
 func openTree(directory string, cacheSlots int, edge *treeEdge) (*tree, error) {
-	t := &tree{recentChunks: make(slotCache[chunk], cacheSlots), oldChunks: make(slotCache[chunk], cacheSlots/oldChunkDivisor+1), keyNumbers: map[[32]byte]uint64{}}
+	t := &tree{recentChunks: make(slotCache[chunk], cacheSlots), oldChunks: make(slotCache[chunk], cacheSlots/oldChunkDivisor+1)}
 	head := &treeHead{tree: t, size: edge.size}
 	t.queuedSize.Store(edge.size)
-	for _, publicKey := range edge.publicKeys {
-		head.addPublicKey(publicKey)
+	keys, ok := paged.NewPublicKeys(int(edge.keyCount), edge.keyPages)
+	if !ok {
+		return nil, durable.NewCorruptError("the snapshot's pages do not have %d public keys", edge.keyCount)
 	}
+	head.dictionary = keyDictionary{keys, edge.keyCount}
 	var err error
-	if head.edgeChunk, err = parseChunk(edge.records[0], countEdgeChildren(edge.size, 0), head.publicKeys); err != nil {
+	if head.edgeChunk, err = parseChunk(edge.records[0], countEdgeChildren(edge.size, 0), &head.dictionary); err != nil {
 		return nil, err
 	}
 	for level := range levelCount {
@@ -104,16 +106,11 @@ func openTree(directory string, cacheSlots int, edge *treeEdge) (*tree, error) {
 	return t, head.publishHead()
 }
 
-func (h *treeHead) addPublicKey(publicKey [32]byte) {
-	h.publicKeys = append(h.publicKeys, publicKey)
-	h.keyNumbers[publicKey] = uint64(len(h.publicKeys))
-}
-
 // captureEdge encodes the current head. Only the writer may call it, with no leaf queued.
 func (t *tree) captureEdge() treeEdge {
 	head := t.head.Load()
-	edge := treeEdge{size: head.size, publicKeys: head.publicKeys}
-	edge.records[0] = appendLeaves(nil, head.edgeChunk.leaves[:countEdgeChildren(head.size, 0)], t.keyNumbers)
+	edge := treeEdge{size: head.size, keyCount: head.dictionary.count, keyPages: head.dictionary.keys.ListPages()}
+	edge.records[0] = appendLeaves(nil, head.edgeChunk.leaves[:countEdgeChildren(head.size, 0)], &head.dictionary)
 	for level := 1; level < levelCount; level++ {
 		edge.records[level] = head.edgeBranches[level].appendChildren(nil, countEdgeChildren(head.size, level))
 	}
@@ -168,7 +165,7 @@ func (t *tree) compressRecord(record []byte) []byte {
 func (h *treeHead) addLeaf(value *leaf) {
 	if value.data[0] == receipt.TypeActivation {
 		if activation, err := receipt.ParseActivationEntry(value.data); err == nil {
-			h.addPublicKey(activation.PublicKey)
+			h.dictionary.addKey(activation.PublicKey)
 		}
 	}
 	if h.edgeChunk.setLeaf(h.size%fanOut, *value) {
@@ -180,7 +177,7 @@ func (h *treeHead) addLeaf(value *leaf) {
 // completeChunk encodes the chunk that the leaf at index size has filled, and
 // the branches that it fills in turn.
 func (h *treeHead) completeChunk() {
-	h.buffer = appendLeaves(h.buffer[:0], h.edgeChunk.leaves[:], h.keyNumbers)
+	h.buffer = appendLeaves(h.buffer[:0], h.edgeChunk.leaves[:], &h.dictionary)
 	if len(h.buffer) <= maxCachedChunkSize {
 		h.recentChunks.put(countRecords(h.size, 0), h.edgeChunk)
 	}

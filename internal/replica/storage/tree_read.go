@@ -96,7 +96,7 @@ func (h *treeHead) readChunk(number uint64) (*chunk, error) {
 	if err != nil {
 		return nil, err
 	}
-	found, err := parseChunk(data, fanOut, h.publicKeys)
+	found, err := parseChunk(data, fanOut, &h.dictionary)
 	if err == nil && len(data) <= maxCachedChunkSize {
 		h.oldChunks.put(number, found)
 	}

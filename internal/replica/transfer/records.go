@@ -24,6 +24,9 @@ const archivedHeightTimeout = 5 * time.Second
 // FetchRecords implements storage.Peers.
 func (s *Service) FetchRecords(ctx context.Context, requested storage.RecordRange, verify func(records [][]byte) error) (verified [][]byte, err error) {
 	request := &wire.StoreRequest{Body: &wire.StoreRequest_Records{Records: &wire.RecordRange{Table: uint32(requested.Table), First: requested.First, Count: requested.Count, LocalOnly: requested.IsLocalOnly}}}
+	if requested.Table == storage.TablePages {
+		request.GetRecords().Digest = requested.Digest[:]
+	}
 	err = s.fetchVerified(ctx, request, 1, func(response *wire.StoreResponse) (completeness, error) {
 		records, err := getRecords(response, requested)
 		if err != nil || len(records) == 0 {

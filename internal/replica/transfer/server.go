@@ -112,6 +112,7 @@ func (s *session) buildResponse(request *wire.StoreRequest, byteLimit int) *wire
 		response.Records = EncodeRecords(s.readSnapshotPiece(body.SnapshotPiece, byteLimit))
 	case *wire.StoreRequest_Records:
 		requested := storage.RecordRange{Table: storage.TableID(body.Records.GetTable()), First: body.Records.GetFirst(), Count: body.Records.GetCount(), IsLocalOnly: body.Records.GetLocalOnly()}
+		copy(requested.Digest[:], body.Records.GetDigest())
 		records := s.store.ExportRecords(requested, byteLimit)
 		if requested.Table == storage.TableBlocks {
 			response.Frames = records[:min(len(records), maxFramesPerResponse)]

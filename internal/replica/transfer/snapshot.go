@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/platform/paged"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/storage"
@@ -107,18 +108,19 @@ func (s *Service) recordEnvelopes(envelopes []*protocol.Envelope) {
 	}
 }
 
-// WaitForSnapshot returns a snapshot that three parties offer and that is far
-// ahead of store, or nil once ctx has ended. It asks only while isBehind.
-func (s *Service) WaitForSnapshot(ctx context.Context, store *storage.Store, isBehind func() bool) []byte {
+// WaitForSnapshot returns the arguments of storage.InstallSnapshot for a snapshot that three
+// parties offer and that is far ahead of store, or nil once ctx has ended. It asks only while isBehind.
+func (s *Service) WaitForSnapshot(ctx context.Context, store *storage.Store, isBehind func() bool) *paged.Snapshot {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var tally offerTally
-	fetched := make(chan []byte, protocol.PartyCount)
+	download := new(pageDownload)
+	fetched := make(chan *paged.Snapshot, protocol.PartyCount)
 	s.pollEachPeer(ctx, func(peer protocol.PartyID) bool {
 		if !isBehind() {
 			return false
 		}
-		snapshot := s.pollSnapshots(ctx, store, peer, &tally)
+		snapshot := s.pollSnapshots(ctx, store, peer, &tally, download)
 		if snapshot != nil {
 			fetched <- snapshot
 		}
@@ -166,7 +168,8 @@ func (s *Service) fetchOffers(ctx context.Context, peer protocol.PartyID) (*wire
 	return s.fetchFromPeer(ctx, peer, &wire.StoreRequest{Body: &wire.StoreRequest_ListSnapshots{ListSnapshots: true}})
 }
 
-func (s *Service) pollSnapshots(ctx context.Context, store *storage.Store, peer protocol.PartyID, tally *offerTally) []byte {
+func (s *Service) pollSnapshots(ctx context.Context, store *storage.Store, peer protocol.PartyID, tally *offerTally, download *pageDownload) *paged.Snapshot {
+	download.waitUntilIdle()
 	response, err := s.fetchOffers(ctx, peer)
 	if err != nil {
 		return nil
@@ -179,9 +182,16 @@ func (s *Service) pollSnapshots(ctx context.Context, store *storage.Store, peer 
 	if !isNeeded() {
 		return nil
 	}
-	snapshot, err := s.fetchSnapshot(ctx, peer, agreed)
+	encoded, err := s.fetchSnapshot(ctx, peer, agreed)
+	if err != nil {
+		if ctx.Err() == nil {
+			s.logger.Warn("cannot fetch the agreed snapshot", "peer", peer, "height", agreed.Height, "error", err)
+		}
+		return nil
+	}
+	snapshot, err := download.fetchPages(ctx, s, store, agreed.Height, encoded)
 	if err != nil && ctx.Err() == nil {
-		s.logger.Warn("cannot fetch the agreed snapshot", "peer", peer, "height", agreed.Height, "error", err)
+		s.logger.Info("the peers lack a page of the agreed snapshot; continuing with a later snapshot", "height", agreed.Height, "cause", err)
 	}
 	// peer can delay the download until the store has replayed the blocks, and many more.
 	if !isNeeded() {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/platform/paged"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/test/assert"
@@ -22,7 +23,7 @@ func newTestStore(t *testing.T, stateByte byte) *storage.Store {
 	for range 16 {
 		assert.RequireNoError(t, store.AppendEntries(0, 0, []storage.Entry{{Data: []byte{3, stateByte}}}))
 	}
-	store.SaveSnapshot(0, bytes.Repeat([]byte{stateByte}, 5*minResponseBytes))
+	store.SaveSnapshot(0, &paged.Snapshot{Root: bytes.Repeat([]byte{stateByte}, 5*minResponseBytes)})
 	assert.RequireNoError(t, store.Close())
 	store = assert.RequireValue(storage.Open(directory, discardLogger, nil))
 	t.Cleanup(func() { _ = store.Close() })
@@ -86,7 +87,8 @@ func TestSnapshotIsTakenOnlyIfItIsFaster(t *testing.T) {
 
 // A faulty server can delay its last piece until the store has replayed the blocks.
 func TestDelayedSnapshotIsDiscardedAfterCatchUp(t *testing.T) {
-	store, snapshot := newTestStore(t, 0), []byte("snapshot")
+	store := newTestStore(t, 0)
+	snapshot := assert.RequireValue(store.ReadSnapshot(0))
 	digest := sha256.Sum256(snapshot)
 	offer := &wire.SnapshotOffer{Height: 1, TreeSize: 2 * minSnapshotEntryDistance, ByteCount: uint64(len(snapshot)), Digest: digest[:]}
 	var tally offerTally
@@ -103,11 +105,11 @@ func TestDelayedSnapshotIsDiscardedAfterCatchUp(t *testing.T) {
 		}
 	})
 	client.recordEnvelopes([]*protocol.Envelope{{Kind: protocol.KindRequests, Frame: make([]byte, 2*maxReplayBytes), Requests: make([]protocol.Request, 1)}})
-	if fetched := client.pollSnapshots(t.Context(), store, 1, &tally); !bytes.Equal(fetched, snapshot) {
-		t.Fatalf("the snapshot is %q while the store is behind, expected %q", fetched, snapshot)
+	if fetched := client.pollSnapshots(t.Context(), store, 1, &tally, new(pageDownload)); fetched == nil || !bytes.Equal(fetched.Root, snapshot) {
+		t.Fatal("the snapshot is absent or differs while the store is behind")
 	}
 	replaysBlocks.Store(true)
-	if fetched := client.pollSnapshots(t.Context(), store, 1, &tally); fetched != nil {
+	if fetched := client.pollSnapshots(t.Context(), store, 1, &tally, new(pageDownload)); fetched != nil {
 		t.Fatalf("the snapshot of height %d is returned at store height %d, expected none", offer.Height, store.GetHeight())
 	}
 }
@@ -122,7 +124,8 @@ func TestOffersAreNotPolledWithoutConnection(t *testing.T) {
 }
 
 func TestSnapshotIsTakenIfPeersLackTheBlocks(t *testing.T) {
-	store, snapshot := newTestStore(t, 0), []byte("snapshot")
+	store := newTestStore(t, 0)
+	snapshot := assert.RequireValue(store.ReadSnapshot(0))
 	digest := sha256.Sum256(snapshot)
 	offer := &wire.SnapshotOffer{Height: 9, TreeSize: 100, ByteCount: uint64(len(snapshot)), Digest: digest[:]}
 	client := startClient(t, identities.Genesis, func(_ protocol.PartyID, conn *transport.Conn) {
@@ -132,8 +135,8 @@ func TestSnapshotIsTakenIfPeersLackTheBlocks(t *testing.T) {
 	})
 	var tally offerTally
 	for peer := protocol.PartyID(1); peer <= 4; peer++ {
-		if fetched := client.pollSnapshots(t.Context(), store, peer, &tally); (fetched != nil) != (peer == 4) {
-			t.Fatalf("the snapshot is %q after %d peers have said that they lack block 1, expected it after 4", fetched, peer)
+		if fetched := client.pollSnapshots(t.Context(), store, peer, &tally, new(pageDownload)); (fetched != nil) != (peer == 4) {
+			t.Fatalf("the snapshot is present (%t) after %d peers have said that they lack block 1, expected it after 4", fetched != nil, peer)
 		}
 	}
 }

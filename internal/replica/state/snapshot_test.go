@@ -1,0 +1,104 @@
+package state_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/platform/paged"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/state"
+	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/test/assert"
+)
+
+func TestCapturedSnapshotIgnoresLaterBlocks(t *testing.T) {
+	n := newReadyNode(t)
+	for round, change := range []func(){
+		func() { n.submitRequests(request{"1", "a", "m"}) },
+		func() { n.applyOperations(governance.FreezeKeys([]string{"b"}), governance.CreateKeys([]string{"d"})) },
+		func() { n.runCeremonies(protocol.AllParties) },
+	} {
+		n.restoreFromSnapshot()
+		n.applyOperations(governance.FreezeKeys([]string{"c"}))
+		late, concurrent := n.CaptureSnapshot(), n.CaptureSnapshot()
+		follower := newNode(t)
+		for _, block := range n.history {
+			follower.timestampMS = block.timestampMS
+			follower.applyPrepared(follower.prepareAll(block.envelopes)...)
+		}
+		var encoder sync.WaitGroup
+		if round > 0 {
+			encoder.Go(func() { concurrent() })
+		}
+		change()
+		encoder.Wait()
+		if expected := follower.MarshalSnapshot(); !late().Equal(expected) || !concurrent().Equal(expected) || n.MarshalSnapshot().Equal(expected) {
+			t.Errorf("round %d: a captured snapshot has a later change, or a later snapshot lacks it", round)
+		}
+	}
+}
+
+func TestRequestsReuseEveryPage(t *testing.T) {
+	n := newReadyNode(t)
+	before := n.MarshalSnapshot()
+	n.submitRequests(request{"1", "a", "m"})
+	after := n.MarshalSnapshot()
+	// Only the registry, which is small, is encoded again.
+	if fresh := slices.DeleteFunc(slices.Clone(after.Pages), func(page *paged.Page) bool { return slices.Contains(before.Pages, page) }); len(fresh) != 1 {
+		t.Errorf("%d of %d pages are new, expected 1", len(fresh), len(after.Pages))
+	}
+}
+
+func TestSnapshotsAreDueByTimeAndPositions(t *testing.T) {
+	const envelopeSize = 512
+	n := newNode(t)
+	if n.applyEnvelopes(); !n.IsSnapshotDue() {
+		t.Fatal("no snapshot is due after the first block of version 5")
+	}
+	var requests []request
+	for number := range envelopeSize {
+		requests = append(requests, request{fmt.Sprint(number), "a", "m"})
+	}
+	// Positions count although the envelope is refused or was applied before.
+	prepared := n.prepareEnvelope(n.signRequests("backend", backendKey, requests...))
+	for _, step := range []struct {
+		positionCount int
+		elapsedMS     uint64
+		expected      bool
+	}{
+		{1<<15 - envelopeSize, 5000, false}, {envelopeSize, 0, true},
+		{1 << 17, 999, false}, {0, 1, true},
+		{1<<18 - envelopeSize, 0, false}, {envelopeSize, 0, true},
+	} {
+		n.restoreFromSnapshot()
+		n.timestampMS += step.elapsedMS
+		block := n.storeBlock(nil)
+		assert.RequireValue(n.Apply(block, slices.Repeat([]*state.Prepared{prepared}, step.positionCount/envelopeSize)))
+		if n.IsSnapshotDue() != step.expected {
+			t.Fatalf("IsSnapshotDue is %t after %+v", n.IsSnapshotDue(), step)
+		}
+	}
+	assert.RequireValue(n.Apply(&protocol.Block{Version: protocol.MaxBlockVersion, Height: storage.SnapshotBlockInterval}, nil))
+	if !n.IsSnapshotDue() {
+		t.Errorf("no snapshot is due at height %d", storage.SnapshotBlockInterval)
+	}
+}
+
+func TestStoredRequestsLackTheirPublicKeys(t *testing.T) {
+	n := newReadyNode(t)
+	var requests []request
+	for number := range 48 {
+		requests = append(requests, request{fmt.Sprint(number), "b", "m"})
+	}
+	index := n.submitRequests(requests...).Indexes[24]
+	assert.RequireValue(n.store.WaitForRoot(n.store.GetSize()))
+	key, _ := n.FindKey([]byte("b"))
+	chunk := n.store.ExportRecords(storage.RecordRange{Table: storage.TableChunks, First: index / 16, Count: 1}, 1)[0]
+	if entry := assert.RequireValue(n.store.ReadEntry(index)); bytes.Contains(chunk, key.GroupKey.PublicKey[:]) || !bytes.Contains(entry, key.GroupKey.PublicKey[:]) {
+		t.Error("the stored chunk has the public key, or the entry lacks it")
+	}
+}
