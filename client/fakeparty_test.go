@@ -198,9 +198,9 @@ func (p *fakeParty) runJob(job *wire.Job) *wire.JobResult {
 			signingPackage = append(signingPackage, job.SigningPackage[i*frost.PackageItemSize:][:frost.PackageItemSize]...)
 		}
 	}
-	clear(nonces[:len(job.Positions)]) // AppendDerivedShare refuses a nonce that is named again.
+	clear(nonces[:len(job.Positions)]) // AppendShares refuses a nonce that is named again.
 	for i, prepared := range assert.RequireValue(frost.PrepareShares(p.id, signers, signingPackage, publicKeys, result.Messages[:len(keys)])) {
-		result.Shares = assert.RequireValue(prepared.AppendDerivedShare(result.Shares, &testShares[p.id-1].Secret, &keys[i].Tweak, &loggedNonces[i]))
+		result.Shares = assert.RequireValue(frost.AppendShares(result.Shares, []frost.ShareInput{{Prepared: &prepared, Secret: &testShares[p.id-1].Secret, Tweak: &keys[i].Tweak, Nonce: &loggedNonces[i]}}))
 	}
 	result.Messages = nil
 	return result

@@ -12,6 +12,7 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/tlog/cosign"
 	"github.com/purlane/custody/internal/tlog/multiproof"
+	"github.com/purlane/custody/internal/tlog/treehash"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -102,14 +103,16 @@ func (v *evidence) verifyInclusion(proof []byte) (err error) {
 	}
 	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(v.Indexes[a], v.Indexes[b]) })
 	v.leafIndexes = make([]uint64, 0, len(order))
-	leafHashes := make([][32]byte, 0, len(order))
+	leaves := make([][]byte, 0, len(order))
 	for rank, i := range order {
 		if rank == 0 || v.Indexes[i] != v.Indexes[order[rank-1]] {
-			v.leafIndexes, leafHashes = append(v.leafIndexes, v.Indexes[i]), append(leafHashes, receipt.HashLeaf(v.Entries[i]))
+			v.leafIndexes, leaves = append(v.leafIndexes, v.Indexes[i]), append(leaves, v.Entries[i])
 		} else if !bytes.Equal(v.Entries[i], v.Entries[order[rank-1]]) {
 			return fmt.Errorf("index %d has two different entries", v.Indexes[i])
 		}
 	}
+	leafHashes := make([][32]byte, len(leaves))
+	treehash.HashLeaves(leafHashes, func(i int) []byte { return leaves[i] })
 	v.tree, err = multiproof.Verify(v.leafIndexes, leafHashes, v.head.Size, proof, v.head.Root)
 	return err
 }

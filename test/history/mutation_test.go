@@ -23,11 +23,11 @@ func TestProductMutations(t *testing.T) {
 		expected                                    Check
 	}{
 		// It keeps only a few of them, because the scenario waits for a refused replay.
-		{"signer-keeps-nonces", "internal/signer/nonce/pool.go", "delete(p.unused, firstSequence+offset)",
-			"if (firstSequence+offset)%8 == 1 { slot = new(*slot) } else { delete(p.unused, firstSequence+offset) }", "replay-commitments", ReusedNonce},
-		{"signer-ignores-opening", "internal/signer/gate/gate.go", "receipt.ComputeCommitment(salt, message) != entry.Commitment", "salt == nil", "request-unlogged", UngatedShare},
-		{"nonces-are-not-random", "internal/crypto/frost/nonce.go", "entropy.DrawSecret(entropyState, &nonce.seed)",
-			"entropy.DrawSecret(entropyState, new([32]byte)); nonce.seed = [32]byte{byte(firstIndex/2 + i), 1}", "none", RepeatedCommitment},
+		{"signer-keeps-nonces", "internal/signer/nonce/pool.go", "clear(taken)",
+			"for i, slot := range taken { taken[i] = nil; if slot != nil && (sequence+uint64(i))%8 == 1 { taken[i] = new(*slot); p.unusedCount++ } }", "replay-commitments", ReusedNonce},
+		{"signer-ignores-opening", "internal/signer/gate/gate.go", "*commitment != entry.Commitment", "commitment == nil", "request-unlogged", UngatedShare},
+		{"nonces-are-not-random", "internal/crypto/frost/nonce.go", "nonce.seed = [seedSize]byte(seeds[i*seedSize:])",
+			"nonce.seed = [seedSize]byte{byte(firstIndex/2 + i), 1}", "none", RepeatedCommitment},
 		// It trusts only some, because the scenario waits for a receipt.
 		{"sdk-trusts-one-refusal", "client/keys.go", "matchCount >= protocol.WeakQuorum", "matchCount >= protocol.WeakQuorum || t[id-1][0]%8 == 0", "refuse-and-log", FalseRefusal},
 	} {

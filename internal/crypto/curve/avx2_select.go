@@ -13,7 +13,7 @@ import (
 // a row fill four registers. AVX2 can permute only that width by a vector of indexes.
 type halfWordTable struct {
 	// rows is indexed by row, coordinate and half-word. Each value is XORed with that of identity.
-	rows [permutedRowCount][3][8]permutedHalfWord
+	rows [(scalarBitCount + secretWindowBitsAVX2) / secretWindowBitsAVX2][3][8]permutedHalfWord
 	// identity holds the half-words for magnitude 0, in all lanes.
 	identity [3][8][laneCount]uint32
 }
@@ -22,7 +22,7 @@ type halfWordTable struct {
 type permutedHalfWord [4][laneCount]uint32
 
 var getHalfWordTable = sync.OnceValue(func() *halfWordTable {
-	source, table := newWitnessTable(permutedWindowBits), new(halfWordTable)
+	source, table := newWitnessTable(secretWindowBitsAVX2), new(halfWordTable)
 	for coordinate := range table.identity {
 		for k := range table.identity[coordinate] {
 			identity := binary.LittleEndian.Uint32(source.getRow(0)[0][coordinate][4*k:])

@@ -25,7 +25,7 @@ type Batch struct {
 	points    [maxAddendCount]Point
 	termCount int
 
-	randomness      [32 * weightSize]byte
+	randomness      [128 * weightSize]byte
 	unusedByteCount int
 }
 
@@ -91,7 +91,7 @@ func (b *Batch) Verify() bool {
 	var left, right edwards25519.Point
 	if b.hasSecret {
 		var witness Affine
-		ComputeWitnesses(witness[:], func(group []edwards25519.Scalar, _ int) { group[0] = b.generatorScalar })
+		ComputeWitnesses(witness[:], func(group []byte, _ int) { copy(group, b.generatorScalar.Bytes()) })
 		if DecodeAffine(&left, &witness) != nil {
 			panic(faultMessage)
 		}

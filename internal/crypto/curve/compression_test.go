@@ -9,11 +9,11 @@ import (
 
 func computeAffineEncodings(count int) []byte {
 	encodings := make([]byte, count*AffineSize)
-	ComputeWitnesses(encodings, func(group []edwards25519.Scalar, firstIndex int) {
-		for i := range group {
-			group[i] = HashToScalar([]byte{byte(firstIndex + i)})
-		}
-	})
+	secrets := make([]edwards25519.Scalar, count)
+	for i := range secrets {
+		secrets[i] = HashToScalar([]byte{byte(i)})
+	}
+	ComputeWitnesses(encodings, CopySecrets(secrets))
 	return encodings
 }
 

@@ -98,9 +98,9 @@ func BenchmarkOperations(b *testing.B) {
 	measureOperation("generator/library", func(s []*edwards25519.Scalar) { product.ScalarBaseMult(s[0]) })
 	for _, n := range []int{1, 2, 3, 8, 16, 24, 128} {
 		inputs, products, values, encodings := convertPoints(points[:n]), make([]Point, n), make([]edwards25519.Scalar, n), make([]byte, n*AffineSize)
-		measureOperation(fmt.Sprintf("n=%d/witnesses", n), func(s []*edwards25519.Scalar) { ComputeWitnesses(encodings, copySecrets(s)) })
+		measureOperation(fmt.Sprintf("n=%d/witnesses", n), func(s []*edwards25519.Scalar) { ComputeWitnesses(encodings, CopySecrets(copyScalars(s))) })
 		measureOperation(fmt.Sprintf("n=%d/products", n), func(s []*edwards25519.Scalar) {
-			copySecrets(s)(values, 0)
+			copy(values, copyScalars(s))
 			MultiplyPoints(products, values, inputs)
 		})
 		measureOperation(fmt.Sprintf("n=%d/sum/library", n), func(s []*edwards25519.Scalar) { product.VarTimeMultiScalarMult(s[:n], points[:n]) })

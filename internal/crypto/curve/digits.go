@@ -9,28 +9,22 @@ import (
 // scalarBitCount is the bit length of the group order.
 const scalarBitCount = 253
 
-// scalarBits is a scalar as little-endian words, with a zero word on top.
-type scalarBits [5]uint64
+// scalarBits is a little-endian scalar between zero bytes, so that a read may start
+// one bit below it and end above it.
+type scalarBits [1 + ScalarSize + 7]byte
 
-func (s *scalarBits) setScalar(scalar *edwards25519.Scalar) {
-	data := scalar.Bytes()
-	for i := range len(data) / 8 {
-		s[i] = binary.LittleEndian.Uint64(data[8*i:])
-	}
-	clear(data)
+func (s *scalarBits) setScalar(scalar *edwards25519.Scalar) { s.setBytes(scalar.Bytes()) }
+
+func (s *scalarBits) setBytes(encoding []byte) {
+	*(*[ScalarSize]byte)(s[1:]) = [ScalarSize]byte(encoding)
 }
 
-// getBits returns the 64 bits from position on, which is below 256.
-func (s *scalarBits) getBits(position uint) uint64 {
-	return s[position/64]>>(position%64) | s[position/64+1]<<1<<(63-position%64)
-}
+// readBitCount is the number of valid bits in a result of getWindow.
+const readBitCount = 57
 
-// getWindow returns the bits from position − 1 on, which recodeWindow needs.
+// getWindow returns the bits from position − 1 on, which recodeWindow needs. position is at most 256.
 func (s *scalarBits) getWindow(position uint) uint64 {
-	if position == 0 {
-		return s[0] << 1
-	}
-	return s.getBits(position - 1)
+	return binary.LittleEndian.Uint64(s[(position+7)/8:]) >> ((position + 7) % 8)
 }
 
 // countWindows returns the number of signed digits of a scalar, whose top window
@@ -51,27 +45,33 @@ type laneDigits struct {
 	signs      laneMask
 }
 
-// appendDigit moves each digit to the lane below, and sets that of the last lane.
-func (d laneDigits) appendDigit(magnitude uint8, sign laneMask) laneDigits {
-	return laneDigits{d.magnitudes>>8 | uint64(magnitude)<<56, d.signs>>1 | sign<<7}
-}
-
 func (d laneDigits) getMagnitude(lane int) uint8 { return uint8(d.magnitudes >> (8 * uint(lane) % 64)) }
 
-func (w *workspace) loadScalars(group []edwards25519.Scalar) {
-	for lane := range w.scalars {
-		if lane < len(group) {
-			w.scalars[lane].setScalar(&group[lane])
+// scalarLanes holds one scalar for each lane.
+type scalarLanes [laneCount]scalarBits
+
+// loadScalars calls setScalar for the first count lanes. The others repeat the last one.
+func (s *scalarLanes) loadScalars(count int, setScalar func(bits *scalarBits, lane int)) {
+	for lane := range s {
+		if lane < count {
+			setScalar(&s[lane], lane)
 		} else {
-			w.scalars[lane] = w.scalars[lane-1]
+			s[lane] = s[lane-1]
 		}
 	}
 }
 
-// getDigits returns the digit at index of each loaded scalar, in constant time.
-func (w *workspace) getDigits(index, windowBits uint) (digits laneDigits) {
-	for lane := range w.scalars {
-		digits = digits.appendDigit(recodeWindow(w.scalars[lane].getWindow(index*windowBits), windowBits))
+// getDigits returns the digit at index of each scalar, in constant time. It is
+// recodeWindow on each byte of a word, so windowBits is at most 7.
+func (s *scalarLanes) getDigits(index, windowBits uint) laneDigits {
+	const lowBits = 0x0101010101010101
+	var windows uint64
+	for lane := range s {
+		windows = windows>>8 | s[lane].getWindow(index*windowBits)<<56
 	}
-	return digits
+	windowBits %= 8
+	signBits := windows >> windowBits & lowBits
+	windows = (windows ^ signBits*0xff) & (lowBits<<windowBits - lowBits)
+	// The multiplication moves the bit of byte i to bit 56 + i.
+	return laneDigits{(windows + lowBits) >> 1 & (0x7f * lowBits), laneMask(signBits * 0x0102040810204080 >> 56)}
 }

@@ -135,8 +135,8 @@ func TestVerifyWithTableMatchesStandardLibraryOnNonCanonicalEncodings(t *testing
 
 func TestBatchRejectsErrorsThatCancelUnderEqualWeights(t *testing.T) {
 	one, generator := NewSmallScalar(1), &generatorPoint
-	// One draw of randomness holds 32 weights; the distances span several draws.
-	for _, distance := range []int{1, 31, 32, 128, maxTerms, maxAddendCount} {
+	// One draw of randomness holds 128 weights; the distances span several draws.
+	for _, distance := range []int{1, 31, 127, 128, maxTerms, maxAddendCount} {
 		batch := NewBatch()
 		for i := range distance + 1 {
 			leftSide := one

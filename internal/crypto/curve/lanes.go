@@ -45,15 +45,25 @@ func (w *workspace) storePoints(group []Point, p *pointLanes) {
 // addAddend adds w.addend to p, or subtracts it in the lanes that signs selects.
 // It overwrites w.addend.
 func (w *workspace) addAddend(p *pointLanes, signs laneMask) {
+	w.swapLanes(&w.addend[0], &w.addend[1], signs)
+	w.beginAddition(p)
+	w.swapLanes(&p.z, &w.f, signs)
+	w.finishAddition(p)
+}
+
+// beginAddition and finishAddition together add w.addend to p.
+func (w *workspace) beginAddition(p *pointLanes) {
 	sum, difference, t2d := &w.addend[0], &w.addend[1], &w.addend[2]
 	e, f, g, h := &w.e, &w.f, &p.z, &w.h
-	w.swapLanes(sum, difference, signs)
-	w.setSumAndDifference(&p.y, &p.x)
 	w.setProduct(f, &p.t, t2d)
+	w.setSumAndDifference(&p.y, &p.x)
 	w.setProduct(h, &p.y, sum)
 	w.setProduct(e, &p.x, difference)
 	w.setSumAndDifference(g, f)
-	w.swapLanes(g, f, signs)
+}
+
+func (w *workspace) finishAddition(p *pointLanes) {
+	e, f, g, h := &w.e, &w.f, &p.z, &w.h
 	w.setSumAndDifference(h, e)
 	w.setProduct(&p.t, e, h)
 	w.setProduct(&p.x, e, f)

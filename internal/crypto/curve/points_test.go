@@ -13,7 +13,7 @@ import (
 )
 
 // batchSizes covers short and full groups, and both sides of each size limit.
-var batchSizes = []int{1, 2, 4, 5, 7, 8, 9, 15, 16, 17, 39, 40, maxTerms, maxTerms + 1, maxInversionSize + 1, maxAddendCount, maxAddendCount + 13}
+var batchSizes = []int{1, 2, 4, 5, 7, 8, 9, 15, 16, 17, 39, 40, maxTerms, maxTerms + 1, 399, 400, maxInversionSize + 1, maxAddendCount, maxAddendCount + 13}
 
 func convertPoints(points []*edwards25519.Point) (converted []Point) {
 	for _, point := range points {
@@ -22,12 +22,11 @@ func convertPoints(points []*edwards25519.Point) (converted []Point) {
 	return converted
 }
 
-func copySecrets(secrets []*edwards25519.Scalar) DeriveSecrets {
-	return func(group []edwards25519.Scalar, firstIndex int) {
-		for i := range group {
-			group[i] = *secrets[firstIndex+i]
-		}
+func copyScalars(scalars []*edwards25519.Scalar) (values []edwards25519.Scalar) {
+	for _, scalar := range scalars {
+		values = append(values, *scalar)
 	}
+	return values
 }
 
 func encodeWithLibrary(point *edwards25519.Point) Affine {
@@ -62,13 +61,12 @@ func TestMultiplicationsMatchLibrary(t *testing.T) {
 		for start := 0; start < len(scalars); start += size {
 			count := min(size, len(scalars)-start)
 			witnesses := make([]byte, count*AffineSize)
-			ComputeWitnesses(witnesses, copySecrets(secrets[start:]))
+			ComputeWitnesses(witnesses, CopySecrets(copyScalars(secrets[start:][:count])))
 			if !bytes.HasPrefix(expectedWitnesses[start*AffineSize:], witnesses) {
 				t.Fatalf("the %d witnesses from index %d differ from the library's", count, start)
 			}
 
-			values, inputs := make([]edwards25519.Scalar, count), convertPoints(points[start:][:count])
-			copySecrets(scalars)(values, start)
+			values, inputs := copyScalars(scalars[start:][:count]), convertPoints(points[start:][:count])
 			batch, expectedSum := NewBatch(), edwards25519.NewIdentityPoint()
 			for i := range inputs {
 				batch.AddTerm(&values[i], &inputs[i])

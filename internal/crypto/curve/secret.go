@@ -16,8 +16,18 @@ func newWitnessTable(windowBits uint) *fixedBaseTable {
 	return newFixedBaseTable(NewPoint(new(edwards25519.Point).ScalarBaseMult(cofactorInverse)), windowBits)
 }
 
-// DeriveSecrets sets group to the secrets from firstIndex on. firstIndex is even.
-type DeriveSecrets func(group []edwards25519.Scalar, firstIndex int)
+// DeriveSecrets fills group with the canonical encodings of the secret scalars from
+// firstIndex on. firstIndex is even.
+type DeriveSecrets func(group []byte, firstIndex int)
+
+// CopySecrets returns the DeriveSecrets that yields secrets.
+func CopySecrets(secrets []edwards25519.Scalar) DeriveSecrets {
+	return func(group []byte, firstIndex int) {
+		for i := range len(group) / ScalarSize {
+			copy(group[i*ScalarSize:], secrets[firstIndex+i].Bytes())
+		}
+	}
+}
 
 // ComputeWitnesses fills encodings with the Affine encoding of (s/8)·G for each
 // secret s, in constant time. It erases its temporaries, and the stack frames of
@@ -34,25 +44,34 @@ func ComputeWitnesses(encodings []byte, deriveSecrets DeriveSecrets) {
 func (w *workspace) computeWitnesses(encodings []byte, deriveSecrets DeriveSecrets) {
 	for offset, count := 0, len(encodings)/AffineSize; offset < count; offset += maxInversionSize {
 		products := w.points[:min(count-offset, maxInversionSize)]
-		for start, end := range w.iterateGroups(len(products)) {
-			group := w.secrets[:end-start]
-			deriveSecrets(group, offset+start)
-			w.loadScalars(group)
-			w.multiplyGenerator(products[start:end], countWindows(w.getSecretWindowBits()))
+		deriveSecrets(w.secrets[:len(products)*ScalarSize], offset)
+		for start := 0; start < len(products); start += rowGroupCount * laneCount {
+			end := min(start+rowGroupCount*laneCount, len(products))
+			w.multiplyGenerator(products[start:end], w.secrets[start*ScalarSize:], countWindows(w.getSecretWindowBits()))
 		}
 		w.encodePoints(products, func(index int) *Affine { return (*Affine)(encodings[(offset+index)*AffineSize:]) })
 	}
 }
 
-// multiplyGenerator multiplies G/8 by the low windowCount digits of the loaded scalars.
-func (w *workspace) multiplyGenerator(products []Point, windowCount uint) {
-	w.loadPoints(&w.point, []Point{identityPoint})
-	for i := range windowCount {
-		digits := w.getDigits(i, w.getSecretWindowBits())
-		w.selectGeneratorMultiples(&w.addend, i, digits)
-		w.addAddend(&w.point, digits.signs)
+// rowGroupCount is the number of groups that use a row of the table while it is in the first-level cache.
+const rowGroupCount = 8
+
+// multiplyGenerator sets each product to G/8 times the low windowCount digits of its secret.
+func (w *workspace) multiplyGenerator(products []Point, secrets []byte, windowCount uint) {
+	for start, end := range w.iterateGroups(len(products)) {
+		w.scalars[start/laneCount].loadScalars(end-start, func(bits *scalarBits, lane int) { bits.setBytes(secrets[(start+lane)*ScalarSize:]) })
+		w.loadPoints(&w.sums[start/laneCount], []Point{identityPoint})
 	}
-	w.storePoints(products, &w.point)
+	for i := range windowCount {
+		for start := range w.iterateGroups(len(products)) {
+			digits := w.scalars[start/laneCount].getDigits(i, w.getSecretWindowBits())
+			w.selectGeneratorMultiples(&w.addend, i, digits)
+			w.addAddend(&w.sums[start/laneCount], digits.signs)
+		}
+	}
+	for start, end := range w.iterateGroups(len(products)) {
+		w.storePoints(products[start:end], &w.sums[start/laneCount])
+	}
 }
 
 // eraseTemporaries erases what computeWitnesses wrote to w for pointCount points.
@@ -60,11 +79,11 @@ func (w *workspace) multiplyGenerator(products []Point, windowCount uint) {
 // overwrites the registers that they use and the backend's own temporaries.
 func (w *workspace) eraseTemporaries(pointCount int) {
 	w.temporaries = temporaries{}
+	clear(w.secrets[:pointCount*ScalarSize])
 	clear(w.points[:pointCount])
 	clear(w.prefixes[:(pointCount+laneCount-1)/laneCount+1])
-	w.activeLaneCount = 1
-	w.multiplyGenerator(w.points[:1], 1)
-	w.completeAffine(&w.point)
+	w.multiplyGenerator(w.points[:1], new([ScalarSize]byte)[:], 1)
+	w.completeAffine(&w.sums[0])
 }
 
 // erasedStackSize is the stack depth that RunAndEraseStack erases.

@@ -24,10 +24,11 @@ func TestComputeWitnessesLeavesNoSecret(t *testing.T) {
 	releaseWorkspace(w) // ComputeWitnesses acquires it next.
 	for _, count := range []int{1, 2, 19, maxInversionSize + 3} {
 		encodings, seed := make([]byte, count*AffineSize), new([2]byte)
-		deriveSecrets := func(group []edwards25519.Scalar, firstIndex int) {
-			for i := range group {
+		deriveSecrets := func(group []byte, firstIndex int) {
+			for i := range len(group) / ScalarSize {
 				seed[1] = byte(firstIndex + i)
-				group[i] = HashToScalar(seed[:])
+				secret := HashToScalar(seed[:])
+				copy(group[i*ScalarSize:], secret.Bytes())
 			}
 		}
 		for isErased, runOperation := range map[bool]func(){
@@ -104,7 +105,7 @@ func TestComputeWitnessesTakesConstantTime(t *testing.T) {
 	const threshold = 4.5
 	var encodings [laneCount * AffineSize]byte
 	computeWitnesses := func(secrets *[laneCount]edwards25519.Scalar) {
-		ComputeWitnesses(encodings[:], func(group []edwards25519.Scalar, _ int) { copy(group, secrets[:]) })
+		ComputeWitnesses(encodings[:], CopySecrets(secrets[:]))
 	}
 	// The control does one more addition, about the time of a cache miss, if the first
 	// secret has a nonzero low byte.

@@ -68,7 +68,7 @@ func VerifySignatures(batch []SignedMessage) []bool {
 // runChecks compares each R with the encoding of s·G − c·A.
 func (w *workspace) runChecks(checks []signatureCheck, hasTables bool) {
 	challenges, sums := make([]edwards25519.Scalar, len(checks)), make([]Point, len(checks))
-	w.hashToScalars(challenges, func(buffer []byte, i int) []byte {
+	HashToScalars(challenges, func(buffer []byte, i int) []byte {
 		return AppendChallengeInput(buffer, checks[i].Signature[:CompressedSize], checks[i].PublicKey[:], checks[i].Message)
 	})
 	for i := range sums {

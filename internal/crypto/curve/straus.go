@@ -59,8 +59,8 @@ func (m *strausTables) addTerm(digits *scalarBits, point *Point) {
 
 	// After a negative digit the carry is 1, and turns a run of ones into zeros.
 	for position, carry := uint(0), uint64(0); position < positionCount; {
-		window := digits.getBits(position)
-		if zeroCount := uint(bits.TrailingZeros64(window ^ -carry)); zeroCount <= 64-nafWidth {
+		window := digits.getWindow(position + 1)
+		if zeroCount := uint(bits.TrailingZeros64((window ^ -carry) | 1<<readBitCount)); zeroCount <= readBitCount-nafWidth {
 			position, window = position+zeroCount, window>>zeroCount|1
 		} else {
 			position += zeroCount

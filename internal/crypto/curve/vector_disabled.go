@@ -22,7 +22,3 @@ func (w *workspace) sumTerms(scalars []scalarBits, points []Point) Point {
 func (w *workspace) multiplyPoints(products []Point, scalars []edwards25519.Scalar, points []Point) {
 	w.straus.multiplyPoints(products, scalars, points)
 }
-
-func (w *workspace) hashToScalars(scalars []edwards25519.Scalar, appendInput AppendInput) {
-	w.hashSerially(scalars, appendInput)
-}

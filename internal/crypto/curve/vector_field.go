@@ -45,10 +45,9 @@ func (x *element) asVector() *vectorElement { return (*vectorElement)(unsafe.Poi
 
 // backend overrides each operation of scalarBackend if isVectorEnabled.
 type backend struct {
-	scratch   limbStorage
-	suffixSum pointLanes
-	hashLanes hashLanes
-	records   recordTable
+	scratch limbStorage
+	records recordTable
+	buckets bucketTables
 	scalarBackend
 }
 
@@ -124,6 +123,22 @@ func (b *backend) storeElement(destinations *laneAddresses, x *element) {
 		b.scalarBackend.storeElement(destinations, x)
 	}
 	releaseVectorRegisters()
+}
+
+// copyLane sets one lane of z to that of x, which is reduced.
+func copyLane(z, x *element, lane int) {
+	destination, source := z.asVector(), x.asVector()
+	destination.termCount = source.termCount
+	if isAVX512Enabled {
+		for i := lane % laneCount; i < len(integerLimbs{})*laneCount; i += laneCount {
+			destination.limbStorage[i] = source.limbStorage[i]
+		}
+		return
+	}
+	const halfSize = len(floatLimbs{}) * halfLaneCount
+	for i := lane % halfLaneCount; i < halfSize; i += halfLaneCount {
+		destination.limbStorage[lane/halfLaneCount*halfSize+i] = source.limbStorage[lane/halfLaneCount*halfSize+i]
+	}
 }
 
 func (b *backend) setProduct(z, x, y *element) {
@@ -224,17 +239,21 @@ func (b *backend) swapLanes(x, y *element, mask laneMask) {
 	}
 }
 
-// permutedWindowBits gives rows of 32 entries, besides the identity.
+// These give rows of 64 and of 32 entries, besides the identity. A wider window would
+// add more to a lookup than it saves in additions.
 const (
-	permutedWindowBits = 6
-	permutedRowCount   = (scalarBitCount + permutedWindowBits) / permutedWindowBits
+	secretWindowBitsAVX512 = 7
+	secretWindowBitsAVX2   = 6
 )
 
 func (b *backend) getSecretWindowBits() uint {
-	if !isVectorEnabled {
-		return b.scalarBackend.getSecretWindowBits()
+	switch {
+	case isAVX512Enabled:
+		return secretWindowBitsAVX512
+	case isVectorEnabled:
+		return secretWindowBitsAVX2
 	}
-	return permutedWindowBits
+	return b.scalarBackend.getSecretWindowBits()
 }
 
 // selectGeneratorMultiples loads the whole row, and uses the digits only as the
@@ -248,7 +267,7 @@ func (b *backend) selectGeneratorMultiples(q *addendLanes, rowIndex uint, digits
 		q[coordinate].asVector().termCount = 1
 	}
 	if isAVX512Enabled {
-		selectMultiplesAVX512(q, getWordTable(), rowIndex, digits.magnitudes)
+		selectMultiplesAVX512(q, getLimbTable(), rowIndex, digits.magnitudes)
 		return
 	}
 	selectMultiplesAVX2(q, getHalfWordTable(), rowIndex, digits.magnitudes, b.countHalves())

@@ -167,13 +167,14 @@ func FuzzVectorFieldMatchesScalar(f *testing.F) {
 }
 
 func TestVectorSelectionReturnsEveryEntryInEveryLane(t *testing.T) {
-	table, w := newWitnessTable(permutedWindowBits), acquireVectorWorkspace(t)
-	for rowIndex := range uint(permutedRowCount) {
+	w := acquireVectorWorkspace(t)
+	table := newWitnessTable(w.getSecretWindowBits())
+	for rowIndex := range countWindows(table.windowBits) {
 		row := table.getRow(rowIndex)
 		for first := range row {
 			var digits laneDigits
 			for lane := range laneCount {
-				digits = digits.appendDigit(uint8((first+5*lane)%len(row)), 0)
+				digits.magnitudes |= uint64((first+5*lane)%len(row)) << (8 * lane)
 			}
 			w.selectGeneratorMultiples(&w.addend, rowIndex, digits)
 			for coordinate := range w.addend {
@@ -218,18 +219,18 @@ func TestVectorSumsEnforceTheOperandBound(t *testing.T) {
 
 func TestWorkspaceIsAlignedToCacheLines(t *testing.T) {
 	w := acquireVectorWorkspace(t)
-	for i, address := range []unsafe.Pointer{unsafe.Pointer(&w.point), unsafe.Pointer(&w.prefixes[1]), unsafe.Pointer(&w.hashLanes), unsafe.Pointer(&w.records)} {
+	for i, address := range []unsafe.Pointer{unsafe.Pointer(&w.point), unsafe.Pointer(&w.prefixes[1]), unsafe.Pointer(&w.buckets), unsafe.Pointer(&w.records)} {
 		if uintptr(address)%64 != 0 {
 			t.Errorf("field %d has address %p, expected a multiple of 64", i, address)
 		}
 	}
 }
 
-// BenchmarkVectorKernels times one operation on all eight lanes, or for sha512 on the parallel lanes.
+// BenchmarkVectorKernels times one operation on all eight lanes.
 func BenchmarkVectorKernels(b *testing.B) {
 	w := acquireVectorWorkspace(b)
-	w.multiplyGenerator(w.points[:1], 1)
-	blocks := locateElements(make([]fp.Elt, 4)[:1])
+	w.multiplyGenerator(w.points[:laneCount], w.secrets[:], 1)
+	w.point = w.sums[0]
 	for _, kernel := range []struct {
 		name      string
 		runKernel func()
@@ -238,12 +239,11 @@ func BenchmarkVectorKernels(b *testing.B) {
 		{"square", func() { w.setSquare(&w.e, &w.curveD) }},
 		{"addition", func() { w.addAddend(&w.point, 0x55) }},
 		{"doubling", func() { w.doubleLanes(&w.point, 1) }},
-		{"selection", func() { w.selectGeneratorMultiples(&w.addend, 1, w.getDigits(1, permutedWindowBits)) }},
+		{"selection", func() { w.selectGeneratorMultiples(&w.addend, 1, w.scalars[0].getDigits(1, w.getSecretWindowBits())) }},
 		{"gather", func() { w.gatherPoints(&w.point, broadcastDigit(1)) }},
 		{"scatter", func() { w.scatterPoints(&w.point, broadcastDigit(1)) }},
 		{"load", func() { w.loadPoints(&w.point, w.points[:]) }},
 		{"store", func() { w.storePoints(w.points[:], &w.point) }},
-		{"sha512", func() { w.hashLanes.compressBlocks(&blocks) }},
 	} {
 		b.Run(kernel.name, func(b *testing.B) {
 			for b.Loop() {

@@ -21,7 +21,7 @@ func digestOperations(t *testing.T) string {
 	scalars, points := make([]edwards25519.Scalar, count), make([]Point, count)
 	witnesses, encodings := make([]byte, count*AffineSize), make([]Affine, count+1)
 	HashToScalars(scalars, func(buffer []byte, i int) []byte { return append(buffer, make([]byte, 40*i)...) })
-	ComputeWitnesses(witnesses, func(group []edwards25519.Scalar, firstIndex int) { copy(group, scalars[firstIndex:]) })
+	ComputeWitnesses(witnesses, CopySecrets(scalars))
 	if _, err := DecodePoints(points, witnesses, AffineSize); err != nil {
 		t.Fatal(err)
 	}

@@ -3,7 +3,6 @@ package curve
 import (
 	"iter"
 
-	"filippo.io/edwards25519"
 	fp "github.com/cloudflare/circl/math/fp25519"
 
 	"github.com/purlane/custody/internal/crypto/curve/freelist"
@@ -13,7 +12,7 @@ import (
 
 const (
 	// maxInversionSize is the number of points that share one field inversion.
-	maxInversionSize = 48 * laneCount
+	maxInversionSize = 64 * laneCount
 	// maxAddendCount bounds the terms of sumTerms and the entries of addRuns.
 	maxAddendCount = 1024
 )
@@ -28,13 +27,14 @@ type workspace struct {
 	one, half, curveD, curveD2 element
 	backend
 
-	hasConstants bool
 	points       [maxInversionSize]Point
 	addends      [maxAddendCount]affineAddend
 	addendSigns  [maxAddendCount]laneMask
-	hashInputs   [laneCount][]byte
+	hashInput    []byte
+	secrets      [maxInversionSize * ScalarSize]byte
 	expectedR    Affine
 	straus       strausTables
+	hasConstants bool
 }
 
 // temporaries holds the operands of the formulas.
@@ -43,8 +43,9 @@ type temporaries struct {
 	addend         addendLanes
 	e, f, g, h     element
 	inverse        element
-	scalars        [laneCount]scalarBits
-	secrets        [laneCount]edwards25519.Scalar
+	// These hold the groups of one call of multiplyGenerator.
+	sums    [rowGroupCount]pointLanes
+	scalars [rowGroupCount]scalarLanes
 }
 
 var workspaces freelist.List[workspace]

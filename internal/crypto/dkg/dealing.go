@@ -72,7 +72,7 @@ func (c *Ceremony) createDealing(membership *protocol.Membership, dealer protoco
 	secrets := c.expandSeed(seed, current)
 	defer clear(secrets)
 	encodings := make([]byte, len(secrets)*curve.AffineSize)
-	curve.ComputeWitnesses(encodings, func(group []edwards25519.Scalar, firstIndex int) { copy(group, secrets[firstIndex:]) })
+	curve.ComputeWitnesses(encodings, curve.CopySecrets(secrets))
 
 	payload := make([]byte, 0, c.getPayloadSize(TypeDealing))
 	for keyIndex := range c.GetKeyCount() {

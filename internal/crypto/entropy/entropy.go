@@ -12,6 +12,8 @@ import (
 	"os"
 	"sync/atomic"
 	"time"
+
+	"github.com/purlane/custody/internal/crypto/sha2"
 )
 
 const domain = "custody/entropy/v1"
@@ -39,4 +41,17 @@ func DrawSecret(state, secret *[32]byte) {
 	rand.Read(buffer[copy(buffer[:], state[:]):])
 	buffer = sha512.Sum512(buffer[:])
 	copy(secret[:], buffer[copy(state[:], buffer[:]):])
+}
+
+// DrawSecrets fills secrets with values of 32 bytes. Each is the first half of SHA-512(key ‖ its
+// index ‖ its own 32 bytes of crypto/rand), where key is one result of DrawSecret. The caller must
+// erase the stack.
+func DrawSecrets(state *[32]byte, secrets []byte) {
+	var key [32]byte
+	defer clear(key[:])
+	DrawSecret(state, &key)
+	rand.Read(secrets)
+	sha2.Sum512Secrets(len(secrets)/32, func(input []byte, index int) []byte {
+		return append(binary.BigEndian.AppendUint64(append(input, key[:]...), uint64(index)), secrets[32*index:][:32]...)
+	}, func(index int, digest *[sha512.Size]byte) { copy(secrets[32*index:][:32], digest[:]) })
 }

@@ -1,6 +1,11 @@
 package entropy
 
 import (
+	"bytes"
+	"crypto/rand"
+	"crypto/sha512"
+	"encoding/binary"
+	"slices"
 	"testing"
 	"testing/cryptotest"
 	"testing/synctest"
@@ -28,6 +33,23 @@ func TestCopiedStateGivesDistinctSecrets(t *testing.T) {
 	DrawSecret(&[32]byte{1}, &second)
 	if first == second {
 		t.Error("the secret does not depend on crypto/rand")
+	}
+}
+
+func TestEachSecretOfABatchHasItsOwnRandomBytes(t *testing.T) {
+	const count = 21
+	cryptotest.SetGlobalRandom(t, 1)
+	var key [32]byte
+	random, secrets := make([]byte, count*32), make([]byte, count*32)
+	DrawSecret(&[32]byte{1}, &key)
+	rand.Read(random)
+	cryptotest.SetGlobalRandom(t, 1)
+	DrawSecrets(&[32]byte{1}, secrets)
+	for index := range count {
+		expected := sha512.Sum512(slices.Concat(binary.BigEndian.AppendUint64(key[:], uint64(index)), random[32*index:][:32]))
+		if actual := secrets[32*index:][:32]; !bytes.Equal(actual, expected[:32]) {
+			t.Fatalf("secret %d is %x, expected %x", index, actual, expected[:32])
+		}
 	}
 }
 

@@ -10,8 +10,8 @@ import (
 )
 
 // The sharing polynomial of a derived key is that of its root plus the tweak t, so each
-// share is the root's plus t. Because t is public, no party computes such a share: a signer
-// adds λ·c·t to its response, and a verifier subtracts c·t and checks against the root.
+// share is the root's plus t. No party stores such a share: a signer adds t
+// when it computes a response, and a verifier subtracts c·t and checks against the root.
 
 // NewDerivedKey returns the group key of a computed key, given the commitments of its root.
 // It retains rootCommitments, and does no curve arithmetic.
@@ -32,19 +32,4 @@ func (k *GroupKey) EncodeCommitments() ([]byte, error) {
 	}
 	witness.Add(witness, new(edwards25519.Point).ScalarBaseMult(new(edwards25519.Scalar).Multiply(&k.tweak, cofactorInverse)))
 	return slices.Concat(witness.Bytes(), k.Commitments[curve.CompressedSize:]), nil
-}
-
-// AppendDerivedShare is AppendShare for the key that tweak derives from the key of rootSecret.
-func (p *PreparedShare) AppendDerivedShare(shares []byte, rootSecret *[32]byte, tweak *edwards25519.Scalar, nonce *Nonce) ([]byte, error) {
-	shares, err := p.AppendShare(shares, rootSecret, nonce)
-	if err != nil {
-		return nil, err
-	}
-	encoded := shares[len(shares)-ShareSize:]
-	var z edwards25519.Scalar
-	if _, err := z.SetCanonicalBytes(encoded); err != nil {
-		return nil, err
-	}
-	copy(encoded, z.MultiplyAdd(&p.keyFactor, tweak, &z).Bytes())
-	return shares, nil
 }

@@ -26,7 +26,7 @@ func signWithDerivedKeys(f *batchFixture) (shares [][]byte) {
 	shares = make([][]byte, len(f.members))
 	for k, member := range f.members {
 		for i, prepared := range assert.RequireValue(frost.PrepareShares(member, f.signers, signingPackage, publicKeys, messages)) {
-			shares[k] = assert.RequireValue(prepared.AppendDerivedShare(shares[k], &f.signItems[k][i].Share.Secret, &keys[i].Tweak, &f.nonces[k][i]))
+			shares[k] = assert.RequireValue(frost.AppendShares(shares[k], []frost.ShareInput{{Prepared: &prepared, Secret: &f.signItems[k][i].Share.Secret, Tweak: &keys[i].Tweak, Nonce: &f.nonces[k][i]}}))
 		}
 	}
 	return shares

@@ -1,17 +1,18 @@
 package frost
 
 import (
-	"crypto/sha512"
 	"crypto/subtle"
 	"fmt"
 
-	"filippo.io/edwards25519"
-
 	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/crypto/entropy"
+	"github.com/purlane/custody/internal/crypto/sha2"
 )
 
-const seedSize = 32
+const (
+	seedSize          = 32
+	expandedNonceSize = 2 * curve.ScalarSize
+)
 
 // Nonce is the secret of one signature share. It holds no pointer, so it can be
 // stored in locked memory. AppendShare refuses the zero value.
@@ -27,24 +28,28 @@ type Nonce struct {
 // replaces the key share in RFC 9591's nonce_generate.
 func GenerateNoncesAt(entropyState *[32]byte, nonces []*Nonce) (commitments []byte) {
 	commitments = make([]byte, len(nonces)*CommitmentSize)
-	curve.ComputeWitnesses(commitments, func(scalars []edwards25519.Scalar, firstIndex int) {
-		for i, nonce := range nonces[firstIndex/2:][:len(scalars)/2] {
-			entropy.DrawSecret(entropyState, &nonce.seed)
-			nonce.expandSeed((*[2]edwards25519.Scalar)(scalars[2*i:]))
+	curve.ComputeWitnesses(commitments, func(scalars []byte, firstIndex int) {
+		group, seeds := nonces[firstIndex/2:][:len(scalars)/expandedNonceSize], scalars[:len(scalars)/2]
+		entropy.DrawSecrets(entropyState, seeds)
+		for i, nonce := range group {
+			nonce.seed = [seedSize]byte(seeds[i*seedSize:])
 		}
+		expandNonces(len(group), func(input []byte, i int) []byte { return append(input, group[i].seed[:]...) },
+			func(i int, expanded *[expandedNonceSize]byte) { copy(scalars[i*expandedNonceSize:], expanded[:]) })
 	})
 	return commitments
 }
 
-// expandSeed sets scalars to the hiding and the binding nonce, which are 252 bits of
-// each half of H(seed). It leaves secrets on the stack, for the caller to erase.
-func (n *Nonce) expandSeed(scalars *[2]edwards25519.Scalar) {
-	var input [len(nonceDomain) + seedSize]byte
-	copy(input[copy(input[:], nonceDomain):], n.seed[:])
-	digest := sha512.Sum512(input[:])
-	for i := range scalars {
-		curve.SetTruncatedScalar(&scalars[i], (*[curve.ScalarSize]byte)(digest[i*curve.ScalarSize:]))
-	}
+// expandNonces passes to useScalars the encodings of the hiding and the binding nonce of each
+// seed, which are 252 bits of each half of H(seed). The group order exceeds 2²⁵² by less than 2¹²⁵,
+// so each is within statistical distance 2⁻¹²⁷ of uniform. The caller must erase the stack.
+func expandNonces(count int, appendSeed sha2.AppendInput, useScalars sha2.UseDigest) {
+	sha2.Sum512Secrets(count, func(input []byte, i int) []byte { return appendSeed(append(input, nonceDomain...), i) },
+		func(i int, digest *[expandedNonceSize]byte) {
+			digest[curve.ScalarSize-1] &= 0x0f
+			digest[expandedNonceSize-1] &= 0x0f
+			useScalars(i, digest)
+		})
 }
 
 // isZero reports, in constant time, whether the nonce is erased or was never generated.

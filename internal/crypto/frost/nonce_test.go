@@ -58,19 +58,47 @@ func TestSignerLeavesNoSecretOnTheStack(t *testing.T) {
 	f := newBatchFixture(defaultSigners, 1, 1)
 	item, nonce, consumed := f.signItems[0][0], &f.nonces[0][0], &f.nonces[1][0]
 	prepared := assert.RequireValue(frost.PrepareShares(f.members[0], f.signers, f.createSession().GetPackage(), [][32]byte{item.Share.PublicKey}, [][]byte{item.Message}))
+	var others []*frost.Nonce
+	inputs := []frost.ShareInput{{Prepared: &prepared[0], Secret: &item.Share.Secret, Nonce: consumed}}
+	for range 8 {
+		others = append(others, new(frost.Nonce))
+		inputs = append(inputs, frost.ShareInput{Prepared: &prepared[0], Secret: &item.Share.Secret, Nonce: others[len(others)-1]})
+	}
 	for name, runOperation := range map[string]func(){
 		"GenerateNoncesAt": func() { frost.GenerateNoncesAt(new([32]byte), []*frost.Nonce{nonce}) },
 		"AppendShare":      func() { assert.RequireValue(prepared[0].AppendShare(nil, &item.Share.Secret, consumed)) },
-		"control":          func() { nonce.GetScalars() },
+		// These hash in lanes.
+		"GenerateNoncesAt for 9": func() { frost.GenerateNoncesAt(new([32]byte), append(others, nonce)) },
+		"AppendShares for 9":     func() { assert.RequireValue(frost.AppendShares(nil, inputs)) },
+		"control":                func() { nonce.GetScalars() },
 	} {
 		// Preemption saves registers on the stack, so one clean run suffices.
 		isErased := false
 		for range 4 {
 			*consumed = *nonce
+			for _, other := range others {
+				*other = *nonce
+			}
 			isErased = isErased || !containsSecretWord(stacktest.CaptureStack(runOperation), nonce, item.Share.Secret[:])
 		}
 		if isErased == (name == "control") {
 			t.Errorf("%s: isErased is %t", name, isErased)
+		}
+	}
+}
+
+func TestAppendSharesRefusesARepeatedNonceAndErasesAll(t *testing.T) {
+	for _, count := range []int{2, 20} {
+		nonces, inputs := make([]frost.Nonce, count), make([]frost.ShareInput, count)
+		frosttest.GenerateNonces(new([32]byte), nonces)
+		for i := range inputs {
+			inputs[i] = frost.ShareInput{Prepared: new(frost.PreparedShare), Secret: &[32]byte{1}, Nonce: &nonces[i]}
+		}
+		buffer := make([]byte, (count+1)*frost.ShareSize)
+		shares, err := frost.AppendShares(buffer[:0], slices.Insert(inputs, count-1, inputs[0]))
+		assert.CheckErrorText(t, err, "nonce is used")
+		if shares != nil || slices.Max(buffer) != 0 || !slices.Equal(nonces, make([]frost.Nonce, count)) {
+			t.Errorf("%d nonces: a share was kept or a nonce was not erased", count)
 		}
 	}
 }

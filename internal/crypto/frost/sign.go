@@ -65,25 +65,61 @@ func prepareTranscripts(self protocol.PartyID, signers protocol.PartySet, transc
 	return prepared, nil
 }
 
-// AppendShare appends z = d + ρ·e + λ·c·s, of ShareSize bytes, to shares. secret
-// is s, the key share. It zeroes nonce, on failure too.
-func (p *PreparedShare) AppendShare(shares []byte, secret *[32]byte, nonce *Nonce) ([]byte, error) {
-	if nonce.isZero() {
-		return nil, errors.New("the nonce is used")
-	}
-	var z edwards25519.Scalar
+// ShareInput holds the inputs of one signature share.
+type ShareInput struct {
+	Prepared *PreparedShare
+	// Secret is the key share, or for a derived key the share of its root.
+	Secret *[32]byte
+	// Tweak is nil unless the key is derived.
+	Tweak *edwards25519.Scalar
+	Nonce *Nonce
+}
+
+// AppendShares appends z = d + ρ·e + λ·c·(s + t), of ShareSize bytes, for each input, where s
+// is the secret and t the tweak. It returns all shares or none, and zeroes every nonce in both cases.
+func AppendShares(shares []byte, inputs []ShareInput) ([]byte, error) {
+	offset := len(shares)
+	shares = append(shares, make([]byte, len(inputs)*ShareSize)...)
 	var err error
 	curve.RunAndEraseStack(func() {
-		var scalars [2]edwards25519.Scalar
-		nonce.expandSeed(&scalars)
-		*nonce = Nonce{}
-		if _, err = z.SetCanonicalBytes(secret[:]); err == nil {
-			z.MultiplyAdd(&z, &p.keyFactor, &scalars[hidingIndex])
-			z.MultiplyAdd(&scalars[bindingIndex], &p.bindingFactor, &z)
-		}
+		expandNonces(len(inputs), func(input []byte, i int) []byte {
+			nonce := inputs[i].Nonce
+			if nonce.isZero() {
+				err = errors.New("a nonce is used")
+			}
+			input = append(input, nonce.seed[:]...)
+			*nonce = Nonce{}
+			return input
+		}, func(i int, expanded *[expandedNonceSize]byte) {
+			// Every seed is read before its digest arrives, so a used nonce meets no secret.
+			if err == nil {
+				err = inputs[i].computeShare(shares[offset+i*ShareSize:], expanded)
+			}
+		})
 	})
 	if err != nil {
-		return nil, fmt.Errorf("key share: %w", err)
+		clear(shares[offset:])
+		return nil, err
 	}
-	return append(shares, z.Bytes()...), nil
+	return shares, nil
+}
+
+func (input *ShareInput) computeShare(share []byte, expandedNonce *[expandedNonceSize]byte) error {
+	var z, hiding, binding edwards25519.Scalar
+	if _, err := z.SetCanonicalBytes(input.Secret[:]); err != nil {
+		return fmt.Errorf("key share: %w", err)
+	}
+	if input.Tweak != nil {
+		z.Add(&z, input.Tweak)
+	}
+	curve.SetTruncatedScalar(&hiding, (*[curve.ScalarSize]byte)(expandedNonce[:]))
+	curve.SetTruncatedScalar(&binding, (*[curve.ScalarSize]byte)(expandedNonce[curve.ScalarSize:]))
+	z.MultiplyAdd(&z, &input.Prepared.keyFactor, &hiding)
+	copy(share, z.MultiplyAdd(&binding, &input.Prepared.bindingFactor, &z).Bytes())
+	return nil
+}
+
+// AppendShare is AppendShares for one key that is not derived.
+func (p *PreparedShare) AppendShare(shares []byte, secret *[32]byte, nonce *Nonce) ([]byte, error) {
+	return AppendShares(shares, []ShareInput{{Prepared: p, Secret: secret, Nonce: nonce}})
 }

@@ -5,12 +5,12 @@ package entrycodec
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"fmt"
 	"slices"
 
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/tlog/treehash"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -71,6 +71,12 @@ func DecodeEntries(encoded *wire.ResultEntries, envelope *protocol.Envelope, pos
 	}
 	whole, timestampDeltas := EntryList{Entries: encoded.GetEntries(), Salts: encoded.GetSalts()}, encoded.GetTimestampDeltas()
 	buffer, submitterID := make([]byte, 0, len(timestampDeltas)*typicalEntrySize), []byte(envelope.SubmitterID)
+	commitments := treehash.ComputeCommitments(len(positions), func(i int) (salt, message []byte) {
+		if encoded.PreviousDistances[i] == 0 {
+			return nil, nil
+		}
+		return nil, envelope.Requests[positions[i]].Opening
+	})
 	var index, timestampMS uint64
 	wholeCount := 0
 	for i, position := range positions {
@@ -87,7 +93,7 @@ func DecodeEntries(encoded *wire.ResultEntries, envelope *protocol.Envelope, pos
 			TimestampMS:   timestampMS,
 			PreviousIndex: index - encoded.PreviousDistances[i],
 			PublicKey:     publicKeys[i],
-			Commitment:    sha256.Sum256(request.Opening),
+			Commitment:    commitments[i],
 			KeyID:         request.KeyID,
 			RequestID:     request.ID,
 			SubmitterID:   submitterID,

@@ -12,6 +12,7 @@ import (
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/governance/keytable"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/tlog/treehash"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -134,7 +135,7 @@ func (m *Machine) prepareBatch(envelope *protocol.Envelope, prober Prober) *requ
 		return &requestBatch{derivedKeys: m.deriveMissingKeys(requests, nil)}
 	}
 	batch := &requestBatch{
-		commitments: make([][sha256.Size]byte, len(requests)),
+		commitments: treehash.ComputeCommitments(len(requests), func(position int) (salt, message []byte) { return nil, requests[position].Opening }),
 		messages:    make([]checkedMessage, len(requests)),
 		keyNumbers:  make([]keytable.Number, len(requests)),
 	}
@@ -146,7 +147,6 @@ func (m *Machine) prepareBatch(envelope *protocol.Envelope, prober Prober) *requ
 		if len(request.Opening) == 0 {
 			continue
 		}
-		batch.commitments[position] = sha256.Sum256(request.Opening)
 		amount, isPayout, err := receipt.CheckMessage(request.GetMessage(), request.ID, request.KeyID)
 		if err != nil {
 			err = invalidMessageError{err}

@@ -14,6 +14,7 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/signer/nonce"
 	"github.com/purlane/custody/internal/signer/share"
+	"github.com/purlane/custody/internal/tlog/treehash"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -123,44 +124,47 @@ func (g *Gate) signPayouts(job *Job, evidence *wire.JobEvidence, nonces []*frost
 	if err := g.log.VerifyInclusion(evidence.Checkpoint, evidence.Indexes, evidence.Entries, evidence.Proof); err != nil {
 		return nil, err
 	}
-	items, keys := make([]int, itemCount), newKeySelection(g.shares, itemCount)
+	items := make([]int, itemCount)
 	for i, offset := range evidence.NonceOffsets {
-		item, found := slices.BinarySearch(job.nonceOffsets, offset)
-		if !found {
+		var found bool
+		if items[i], found = slices.BinarySearch(job.nonceOffsets, offset); !found {
 			return nil, fmt.Errorf("the job has no item with nonce offset %d", offset)
 		}
-		salt := evidence.Salts[i*protocol.SaltSize:][:protocol.SaltSize]
-		keyID, err := authorizePayout(evidence.Entries[i], salt, job.publicKeys[item], job.messages[item])
+	}
+	commitments := treehash.ComputeCommitments(itemCount, func(i int) (salt, message []byte) {
+		return evidence.Salts[i*protocol.SaltSize:][:protocol.SaltSize], job.messages[items[i]]
+	})
+	keys := newKeySelection(g.shares, itemCount)
+	for i, item := range items {
+		keyID, err := authorizePayout(evidence.Entries[i], &commitments[i], &job.publicKeys[item], job.messages[item])
 		if err == nil {
 			err = keys.addKey(keyID, &job.publicKeys[item])
 		}
 		if err != nil {
 			return nil, fmt.Errorf("entry %d: %w", evidence.Indexes[i], err)
 		}
-		items[i] = item
 	}
 	secrets, err := keys.verifyDerivations()
 	if err != nil {
 		return nil, err
 	}
-	shares := make([]byte, 0, itemCount*frost.ShareSize)
+	inputs := make([]frost.ShareInput, itemCount)
 	for i, offset := range evidence.NonceOffsets {
-		if shares, err = secrets[i].appendShare(shares, &job.prepared[items[i]], nonces[offset]); err != nil {
-			return nil, err
-		}
+		inputs[i] = frost.ShareInput{Prepared: &job.prepared[items[i]], Secret: secrets[i].secret, Tweak: secrets[i].tweak, Nonce: nonces[offset]}
 	}
-	return shares, nil
+	return frost.AppendShares(nil, inputs)
 }
 
-// authorizePayout returns the logged key ID if loggedEntry is a request to sign message with publicKey.
-func authorizePayout(loggedEntry, salt []byte, publicKey [publicKeySize]byte, message []byte) (keyID []byte, err error) {
+// authorizePayout returns the logged key ID if loggedEntry is a request to sign message with
+// publicKey. commitment is that of message, under the salt of the evidence.
+func authorizePayout(loggedEntry []byte, commitment *[32]byte, publicKey *[publicKeySize]byte, message []byte) (keyID []byte, err error) {
 	entry, err := receipt.ParseRequestEntry(loggedEntry) // It accepts type 1 only.
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("not a request: %w", err)
-	case entry.PublicKey != publicKey:
+	case entry.PublicKey != *publicKey:
 		return nil, errors.New("its public key is not the job's")
-	case len(message) == 0 || receipt.ComputeCommitment(salt, message) != entry.Commitment:
+	case len(message) == 0 || *commitment != entry.Commitment:
 		return nil, errors.New("its commitment does not match the salt and the job's message")
 	}
 	return entry.KeyID, nil

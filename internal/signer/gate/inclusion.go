@@ -12,6 +12,7 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/tlog/cosign"
 	"github.com/purlane/custody/internal/tlog/multiproof"
+	"github.com/purlane/custody/internal/tlog/treehash"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -69,14 +70,15 @@ func (v *LogVerifier) VerifyInclusion(checkpoint *wire.Checkpoint, indexes []uin
 		index uint64
 		hash  [32]byte
 	}
-	leaves := make([]leaf, len(entries))
-	for i, entry := range entries {
-		leaves[i] = leaf{indexes[i], receipt.HashLeaf(entry)}
+	leaves, leafHashes := make([]leaf, len(entries)), make([][32]byte, len(entries))
+	treehash.HashLeaves(leafHashes, func(i int) []byte { return entries[i] })
+	for i, hash := range leafHashes {
+		leaves[i] = leaf{indexes[i], hash}
 	}
 	slices.SortFunc(leaves, func(a, b leaf) int { return cmp.Compare(a.index, b.index) })
 	// Different entries for one index both remain, and Verify rejects the repeated index.
 	leaves = slices.Compact(leaves)
-	distinctIndexes, leafHashes := make([]uint64, len(leaves)), make([][32]byte, len(leaves))
+	distinctIndexes, leafHashes := make([]uint64, len(leaves)), leafHashes[:len(leaves)]
 	for i := range leaves {
 		distinctIndexes[i], leafHashes[i] = leaves[i].index, leaves[i].hash
 	}

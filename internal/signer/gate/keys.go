@@ -6,7 +6,6 @@ import (
 	"filippo.io/edwards25519"
 
 	"github.com/purlane/custody/internal/crypto/derive"
-	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/signer/share"
 )
@@ -17,13 +16,6 @@ type itemSecret struct {
 	// secret is the share of an independent key, or that of the root if tweak is not nil.
 	secret *[32]byte
 	tweak  *edwards25519.Scalar
-}
-
-func (s *itemSecret) appendShare(shares []byte, prepared *frost.PreparedShare, nonce *frost.Nonce) ([]byte, error) {
-	if s.tweak == nil {
-		return prepared.AppendShare(shares, s.secret, nonce)
-	}
-	return prepared.AppendDerivedShare(shares, s.secret, s.tweak, nonce)
 }
 
 // keySelection finds the secrets for the logged keys of one job. It derives each key anew, in

@@ -3,32 +3,37 @@ package nonce
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/purlane/custody/internal/crypto/frost"
 )
 
+const pageSize = 32
+
+// page has the slots of consecutive sequence numbers, and nil for each that is used or not yet issued.
+type page [pageSize]*frost.Nonce
+
 // Pool holds the unused nonces of one connection, each under a sequence number
 // that the pool never assigns again. It is safe for concurrent use.
 type Pool struct {
 	store *Store
 
-	mutex        sync.Mutex              // guards the fields below
-	unused       map[uint64]*frost.Nonce // nil once the pool is closed
+	mutex sync.Mutex // guards the fields below
+	// pages is indexed by sequence number divided by pageSize. It has no empty page, and is nil once the pool is closed.
+	pages        map[uint64]*page
+	unusedCount  int
 	nextSequence uint64
 }
 
 // NewPool returns an empty pool.
-func (s *Store) NewPool() *Pool { return &Pool{store: s, unused: make(map[uint64]*frost.Nonce)} }
+func (s *Store) NewPool() *Pool { return &Pool{store: s, pages: make(map[uint64]*page)} }
 
 // CountUnused returns the number of nonces in the pool.
 func (p *Pool) CountUnused() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return len(p.unused)
+	return p.unusedCount
 }
 
 // AddNonces generates count nonces, or as many as the store has slots for. Unless
@@ -44,14 +49,19 @@ func (p *Pool) AddNonces(count int, announce func(firstSequence uint64, commitme
 	commitments := frost.GenerateNoncesAt(&entropyState, slots)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.unused == nil {
+	if p.pages == nil {
 		p.store.eraseSlots(slots)
 		return nil
 	}
 	announce(p.nextSequence, commitments)
-	for _, slot := range slots {
-		p.unused[p.nextSequence] = slot
-		p.nextSequence++
+	p.unusedCount += len(slots)
+	for len(slots) > 0 {
+		number := p.nextSequence / pageSize
+		if p.pages[number] == nil {
+			p.pages[number] = new(page)
+		}
+		copiedCount := copy(p.pages[number][p.nextSequence%pageSize:], slots)
+		slots, p.nextSequence = slots[copiedCount:], p.nextSequence+uint64(copiedCount)
 	}
 	return nil
 }
@@ -62,12 +72,19 @@ func (p *Pool) TakeNonces(firstSequence uint64, count int) (*Batch, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	slots := make([]*frost.Nonce, 0, count)
-	for offset := range uint64(count) {
-		if slot := p.unused[firstSequence+offset]; slot != nil {
-			delete(p.unused, firstSequence+offset)
-			slots = append(slots, slot)
+	for sequence, remainingCount := firstSequence, uint64(count); remainingCount > 0; {
+		length := min(remainingCount, pageSize-sequence%pageSize)
+		if source := p.pages[sequence/pageSize]; source != nil {
+			taken := source[sequence%pageSize:][:length]
+			slots = appendUnused(slots, taken)
+			clear(taken)
+			if *source == (page{}) {
+				delete(p.pages, sequence/pageSize)
+			}
 		}
+		sequence, remainingCount = sequence+length, remainingCount-length
 	}
+	p.unusedCount -= len(slots)
 	if len(slots) != count {
 		p.store.eraseSlots(slots)
 		return nil, fmt.Errorf("%d of the %d nonces from sequence number %d are used or unknown", count-len(slots), count, firstSequence)
@@ -79,8 +96,21 @@ func (p *Pool) TakeNonces(firstSequence uint64, count int) (*Batch, error) {
 func (p *Pool) Close() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.store.eraseSlots(slices.Collect(maps.Values(p.unused)))
-	p.unused = nil
+	var slots []*frost.Nonce
+	for _, source := range p.pages {
+		slots = appendUnused(slots, source[:])
+	}
+	p.store.eraseSlots(slots)
+	p.pages, p.unusedCount = nil, 0
+}
+
+func appendUnused(slots, source []*frost.Nonce) []*frost.Nonce {
+	for _, slot := range source {
+		if slot != nil {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
 }
 
 // Batch holds the nonces of one job. Only the first call of one of its methods

@@ -11,6 +11,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/purlane/custody/internal/tlog/treehash"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -101,6 +102,7 @@ func Verify(indexes []uint64, leafHashes [][32]byte, size uint64, proof []byte, 
 		return nil, fmt.Errorf("multiproof has %d bytes, expected at most %d", len(proof), maxLength)
 	}
 	evaluation := evaluator{proof: proof, nodes: make([]node, len(indexes), 2*(len(indexes)+len(proof)/hashSize))}
+	evaluation.parents = make([]parentNode, 0, cap(evaluation.nodes)/2)
 	for i, hash := range leafHashes {
 		evaluation.nodes[i].hash = hash
 	}
@@ -110,7 +112,9 @@ func Verify(indexes []uint64, leafHashes [][32]byte, size uint64, proof []byte, 
 		return nil, fmt.Errorf("multiproof of %d bytes is truncated", len(proof))
 	case len(evaluation.proof) != 0:
 		return nil, fmt.Errorf("multiproof has %d trailing bytes", len(evaluation.proof))
-	case evaluation.nodes[rootNode].hash != root:
+	}
+	evaluation.hashParents()
+	if evaluation.nodes[rootNode].hash != root {
 		return nil, fmt.Errorf("multiproof does not match the root of the tree of size %d", size)
 	}
 	return &Tree{nodes: evaluation.nodes, rootNode: rootNode, height: height}, nil
@@ -120,10 +124,42 @@ type evaluator struct {
 	nodes    []node
 	proof    []byte // the hashes not yet consumed
 	nextLeaf int32
+	parents  []parentNode
+	// parentCounts is indexed by height.
+	parentCounts [65]int
+}
+
+// parentNode has positions in nodes. Its height exceeds that of both children.
+type parentNode struct{ position, left, right, height int32 }
+
+// hashParents computes the hashes of each height as one batch.
+func (e *evaluator) hashParents() {
+	var ends [len(e.parentCounts)]int
+	for height := 1; height < len(ends); height++ {
+		ends[height] = ends[height-1] + e.parentCounts[height-1]
+	}
+	sorted := make([]parentNode, len(e.parents))
+	for _, parent := range e.parents {
+		sorted[ends[parent.height]] = parent
+		ends[parent.height]++
+	}
+	hashes := make([][32]byte, slices.Max(e.parentCounts[:]))
+	for _, count := range e.parentCounts {
+		if count == 0 {
+			continue
+		}
+		treehash.HashChildren(hashes[:count], func(i int) (left, right *[32]byte) {
+			return &e.nodes[sorted[i].left].hash, &e.nodes[sorted[i].right].hash
+		})
+		for i, parent := range sorted[:count] {
+			e.nodes[parent.position].hash = hashes[i]
+		}
+		sorted = sorted[count:]
+	}
 }
 
 // evaluateSubtree returns the position in nodes of the subtree [begin, end), or
-// false if the proof is too short.
+// false if the proof is too short. It leaves the hashes of the parents to hashParents.
 func (e *evaluator) evaluateSubtree(indexes []uint64, begin, end uint64) (int32, bool) {
 	if len(indexes) == 0 {
 		if len(e.proof) < hashSize {
@@ -146,7 +182,9 @@ func (e *evaluator) evaluateSubtree(indexes []uint64, begin, end uint64) (int32,
 	if !complete {
 		return 0, false
 	}
-	parent := e.addNode(receipt.HashChildren(e.nodes[left].hash, e.nodes[right].hash))
+	parent, height := e.addNode([32]byte{}), bits.Len64(end-begin-1)
+	e.parents = append(e.parents, parentNode{parent, left, right, int32(height)})
+	e.parentCounts[height]++
 	e.nodes[left].parent, e.nodes[left].sibling = parent, right
 	e.nodes[right].parent, e.nodes[right].sibling = parent, left
 	return parent, true

@@ -4,7 +4,6 @@
 package main
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"go/format"
@@ -58,11 +57,8 @@ func main() {
 func generateFiles(termCount int64) (map[string][]byte, error) {
 	avx512Source, avx512Error := formatKernels(avx512, listAVX512Kernels(termCount))
 	avx2Source, avx2Error := formatKernels(avx2, listAVX2Kernels(termCount))
-	constants := bytes.NewBufferString(header + fmt.Sprintf(bounds, termCount, maxCarry))
-	writeRootFractions(constants, "sha512InitialState", 8, 2)
-	writeRootFractions(constants, "sha512RoundConstants", 80, 3)
-	constantsSource, constantsError := format.Source(constants.Bytes())
-	if err := errors.Join(avx512Error, avx2Error, constantsError); err != nil {
+	constantsSource := []byte(header + fmt.Sprintf(bounds, termCount, maxCarry))
+	if err := errors.Join(avx512Error, avx2Error); err != nil {
 		return nil, err
 	}
 	return map[string][]byte{"avx512_kernels.go": avx512Source, "avx2_kernels.go": avx2Source, "vector_constants.go": constantsSource}, nil
@@ -80,13 +76,11 @@ func listSharedKernels(t *target, product, square *program, loadPositiveLimb fun
 }
 
 // formatKernels returns the file of one target. It replaces the placeholders TARGET,
-// LIMBS, INTEGERS, WORDS and BROADCAST with the names of that target.
+// LIMBS, INTEGERS and WORDS with the names of that target.
 func formatKernels(t *target, kernels []kernel) ([]byte, error) {
 	var source strings.Builder
 	source.WriteString(header + imports)
-	hash := newProgram(t)
-	hash.writeHash()
-	constants := hash.constants
+	constants := make(map[string]string)
 	for _, k := range kernels {
 		if err := errors.Join(k.body.violations...); err != nil {
 			return nil, fmt.Errorf("%s%s: %w", k.name, t.name, err)
@@ -98,12 +92,10 @@ func formatKernels(t *target, kernels []kernel) ([]byte, error) {
 		fmt.Fprintf(&source, "//\n//go:noinline\nfunc %sTARGET%s {\n%s}\n", k.name, k.signature, &k.body.source)
 		maps.Copy(constants, k.body.constants)
 	}
-	source.WriteString(hash.source.String())
 	for _, name := range slices.Sorted(maps.Keys(constants)) {
 		fmt.Fprintf(&source, "\nvar %s = %s\n", name, constants[name])
 	}
-	words := fmt.Sprintf("Uint64x%d", t.laneCount)
 	replacer := strings.NewReplacer("TARGET", t.name, "LIMBS", t.limbType, "INTEGERS", fmt.Sprintf("archsimd.%sx%d", t.integerType, t.laneCount),
-		"WORDS", "archsimd."+words, "BROADCAST", "archsimd.Broadcast"+words)
+		"WORDS", fmt.Sprintf("archsimd.Uint64x%d", t.laneCount))
 	return format.Source([]byte(replacer.Replace(source.String())))
 }

@@ -37,11 +37,9 @@ func ComputeShares(self protocol.PartyID, signers protocol.PartySet, signingPack
 	if err != nil {
 		return nil, err
 	}
-	shares := make([]byte, 0, len(items)*frost.ShareSize)
-	for i := range prepared {
-		if shares, err = prepared[i].AppendShare(shares, &items[i].Share.Secret, &nonces[i]); err != nil {
-			return nil, fmt.Errorf("item %d: %w", i, err)
-		}
+	inputs := make([]frost.ShareInput, len(items))
+	for i := range inputs {
+		inputs[i] = frost.ShareInput{Prepared: &prepared[i], Secret: &items[i].Share.Secret, Nonce: &nonces[i]}
 	}
-	return shares, nil
+	return frost.AppendShares(nil, inputs)
 }
