@@ -115,10 +115,16 @@ func (b tokenBlock) splitTokens() tokenBlock {
 	decoder := xml.NewDecoder(bytes.NewReader(b.text))
 	// The text is already UTF-8, whatever its declaration says.
 	decoder.CharsetReader = func(_ string, text io.Reader) (io.Reader, error) { return text, nil }
-	for {
+	// space is white space that may be only the indentation of the next tag.
+	var space []byte
+	for followsEnd := false; ; {
 		token, err := decoder.RawToken()
 		line, _ := decoder.InputPos()
 		line += b.firstLine - 1
+		if _, isStart := token.(xml.StartElement); len(space) > 0 && !isStart {
+			b.tokens = append(b.tokens, locatedToken{xml.CharData(space).Copy(), line})
+		}
+		space = space[:0]
 		if errors.Is(err, io.EOF) {
 			return b
 		} else if err != nil {
@@ -129,8 +135,16 @@ func (b tokenBlock) splitTokens() tokenBlock {
 		case xml.Comment, xml.ProcInst:
 			continue
 		case xml.CharData:
-			token = data.Copy()
+			if len(bytes.TrimSpace(data)) > 0 {
+				token = data.Copy()
+				break
+			}
+			if !followsEnd {
+				space = append(space, data...)
+			}
+			continue
 		}
+		_, followsEnd = token.(xml.EndElement)
 		b.tokens = append(b.tokens, locatedToken{token, line})
 	}
 }

@@ -9,13 +9,15 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/platform/parallel"
 )
 
 // MaxRows bounds the memory for detecting repeated request IDs, which is the only
 // memory that grows with the file.
-const MaxRows = 5_000_000
+const MaxRows = 20_000_000
 
 // validator checks the rows of one file and copies them to a spool.
 type validator struct {
@@ -41,18 +43,10 @@ func validateRows(ctx context.Context, input io.Reader, options ReadOptions, row
 	v := validator{layout: &layout{options: &options, profile: cmp.Or(options.Profile, standardProfile)}, rows: rows}
 	v.summary = Summary{layout: v.layout, totals: map[string]*total{}, conflictLines: map[string]int{}}
 	readRow, err := newRowReader(input, v.layout)
-	tasks := parallel.NewOrdered(v.addRows)
-	for err == nil {
-		var chunk []checkedRow
-		chunk, err = readChunk(readRow)
-		err = cmp.Or(tasks.StartTask(func() []checkedRow {
-			for i := range chunk {
-				v.checkRow(&chunk[i])
-			}
-			return chunk
-		}), ctx.Err(), err)
+	if err == nil {
+		err = v.readRows(ctx, readRow)
 	}
-	if err = cmp.Or(tasks.Wait(), err); !errors.Is(err, io.EOF) {
+	if !errors.Is(err, io.EOF) {
 		return nil, errors.Join(v.problems.GetError(), err)
 	}
 	if err := v.checkColumns(); err != nil && len(v.columns) > 0 {
@@ -71,6 +65,42 @@ func validateRows(ctx context.Context, input io.Reader, options ReadOptions, row
 	}
 	v.summary.Objections = objections
 	return &v.summary, cmp.Or(err, options.checkControlTotals(&v.summary))
+}
+
+// readRows returns io.EOF after the last row. Reading and addRows are both serial, so each has its own goroutine.
+func (v *validator) readRows(ctx context.Context, readRow func() (row, error)) (err error) {
+	var adder errgroup.Group
+	checked := make(chan []checkedRow)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	adder.Go(func() (err error) {
+		for chunk := range checked {
+			if err == nil {
+				err = v.addRows(chunk)
+			}
+			if err != nil {
+				stop()
+			}
+		}
+		return err
+	})
+	tasks := parallel.NewOrdered(func(chunk []checkedRow) error {
+		checked <- chunk
+		return nil
+	})
+	for err == nil {
+		var chunk []checkedRow
+		chunk, err = readChunk(readRow)
+		err = cmp.Or(tasks.StartTask(func() []checkedRow {
+			for i := range chunk {
+				v.checkRow(&chunk[i])
+			}
+			return chunk
+		}), ctx.Err(), err)
+	}
+	err = cmp.Or(tasks.Wait(), err)
+	close(checked)
+	return cmp.Or(adder.Wait(), err)
 }
 
 // addRows returns an error only if validation cannot continue.
