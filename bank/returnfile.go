@@ -1,6 +1,7 @@
 package bank
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -10,8 +11,12 @@ import (
 	"strconv"
 
 	"github.com/purlane/custody/internal/iso20022"
+	"github.com/purlane/custody/internal/platform/parallel"
 	"github.com/purlane/custody/receipt"
 )
+
+// returnChunkSize is the number of returns that one goroutine looks up.
+const returnChunkSize = 256
 
 // exportIDSyntax matches a result of formatExportID.
 var exportIDSyntax = regexp.MustCompile(`^(\d{1,10})-(\d{1,10})-[\da-f]{12}$`)
@@ -22,25 +27,58 @@ func (l *Ledger) ReadReturnFile(input io.Reader) (requestIDs []string, err error
 	if err := l.updateIndex(); err != nil {
 		return nil, err
 	}
-	isReturned := map[location]bool{}
-	err = iso20022.ReadReturns(input, func(returned *iso20022.Return) error {
-		exported, err := l.findReturnedPayout(returned)
-		if err != nil {
-			return err
+	isReturned := map[string]bool{}
+	tasks := parallel.NewOrdered(func(chunk []resolvedReturn) error {
+		for _, next := range chunk {
+			if next.err == nil && isReturned[next.requestID] {
+				next.err = fmt.Errorf("an earlier transaction also returns request_id %q, so one of them may mean another payment", next.requestID)
+			}
+			if next.err != nil {
+				return fmt.Errorf("line %d: %w", next.Line, next.err)
+			}
+			isReturned[next.requestID], requestIDs = true, append(requestIDs, next.requestID)
 		}
-		if err := returned.CheckPayout(&exported.Payout); err != nil {
-			return fmt.Errorf("request_id %q: %w", exported.RequestID, err)
-		}
-		if isReturned[exported.at] {
-			return fmt.Errorf("an earlier transaction also returns request_id %q, so one of them may mean another payment", exported.RequestID)
-		}
-		isReturned[exported.at], requestIDs = true, append(requestIDs, exported.RequestID)
 		return nil
 	})
-	if err != nil {
+	var chunk []resolvedReturn
+	startChunk := func() {
+		started := chunk
+		chunk = nil
+		_ = tasks.StartTask(func() []resolvedReturn { return l.resolveReturns(started) }) // Wait repeats the error.
+	}
+	err = iso20022.ReadReturns(input, func(returned *iso20022.Return) {
+		if chunk = append(chunk, resolvedReturn{Return: returned}); len(chunk) == returnChunkSize {
+			startChunk()
+		}
+	})
+	startChunk()
+	if err = cmp.Or(tasks.Wait(), err); err != nil {
 		return nil, l.index.discardIfCorrupt(err)
 	}
 	return requestIDs, nil
+}
+
+// resolvedReturn has the request ID of a return's payout, or the reason to refuse the file.
+type resolvedReturn struct {
+	*iso20022.Return
+	requestID string
+	err       error
+}
+
+// resolveReturns is safe for concurrent use.
+func (l *Ledger) resolveReturns(chunk []resolvedReturn) []resolvedReturn {
+	for i := range chunk {
+		next := &chunk[i]
+		var exported *exportedPayout
+		if exported, next.err = l.findReturnedPayout(next.Return); next.err != nil {
+			continue
+		}
+		next.requestID = exported.RequestID
+		if err := next.CheckPayout(&exported.Payout); err != nil {
+			next.err = fmt.Errorf("request_id %q: %w", next.requestID, err)
+		}
+	}
+	return chunk
 }
 
 // exportedPayout has the identifiers that ExportBatch writes.

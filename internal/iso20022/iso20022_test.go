@@ -143,7 +143,7 @@ func TestEveryTruncationFails(t *testing.T) {
 	returns := strings.TrimSpace(isotest.FormatReturns(isotest.FormatReturn("i", "a", "1")))
 	isotest.CheckSchema(t, "pacs.004.001.10", []byte(returns))
 	for size := range len(returns) + 1 {
-		if err := ReadReturns(strings.NewReader(returns[:size]), func(*Return) error { return nil }); (err == nil) != (size == len(returns)) {
+		if err := ReadReturns(strings.NewReader(returns[:size]), func(*Return) {}); (err == nil) != (size == len(returns)) {
 			t.Fatalf("the first %d of %d bytes of a return give the error %v", size, len(returns), err)
 		}
 	}
@@ -183,11 +183,10 @@ func FuzzReadReturns(f *testing.F) {
 	f.Add(isotest.FormatReturns(isotest.FormatReturn("i", "a", "1.00")))
 	payout := receipt.Payout{Amount: receipt.Amount{Currency: receipt.Currency{'E', 'U', 'R'}, MinorUnits: 100}}
 	f.Fuzz(func(t *testing.T, text string) {
-		_ = ReadReturns(strings.NewReader(text), func(returned *Return) error {
+		_ = ReadReturns(strings.NewReader(text), func(returned *Return) {
 			if returned.CheckPayout(&payout) == nil && returned.amounts[0] != "1 EUR" {
 				t.Errorf("%+v passes for a whole return", returned)
 			}
-			return nil
 		})
 	})
 }

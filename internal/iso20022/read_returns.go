@@ -81,12 +81,12 @@ type returnReader struct {
 	controlTotals
 	statedTotal string
 	current     Return
-	visit       func(*Return) error
+	visit       func(*Return)
 }
 
 // ReadReturns calls visit with each transaction of a pacs.004 document. It returns nil only after
 // a whole document whose control totals are right, so the caller must not act before that.
-func ReadReturns(input io.Reader, visit func(*Return) error) error {
+func ReadReturns(input io.Reader, visit func(*Return)) error {
 	opened, err := openDocument(input, returnTypes, "PmtRtr", "an ISO 20022 payment return, pacs.004")
 	if err != nil {
 		return err
@@ -131,7 +131,8 @@ func (r *returnReader) finishReturn(line int) error {
 		return errors.New("TxInf lacks " + returnedAmountPath)
 	}
 	r.addAmount(decimal)
-	return r.visit(&finished)
+	r.visit(&finished)
+	return nil
 }
 
 func (r *returnReader) checkGroup() error {

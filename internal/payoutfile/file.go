@@ -1,6 +1,7 @@
 package payoutfile
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -11,8 +12,8 @@ import (
 	"github.com/purlane/custody/internal/platform/process"
 )
 
-// File is a validated payout file whose rows can be found by request ID. It is not
-// safe for concurrent use.
+// File is a validated payout file whose rows can be found by request ID. Its methods
+// only read, so they are safe for concurrent use.
 type File struct {
 	Summary *Summary
 	*spool
@@ -33,7 +34,7 @@ func OpenFile(ctx context.Context, path string, options ReadOptions) (*File, err
 	if err = os.Remove(temporary.Name()); err == nil {
 		file.Summary, err = validateRows(ctx, input, options, file.spool)
 	}
-	if err != nil {
+	if err = cmp.Or(err, file.writer.Flush()); err != nil {
 		file.Close()
 		return nil, NewRefusal(path, err)
 	}

@@ -21,7 +21,7 @@ import (
 	"github.com/purlane/custody/test/cluster"
 )
 
-var benchmarkRowCount = flag.Int("rows", 200_000, "payouts in each step of BenchmarkPrivatePayouts")
+var benchmarkRowCount = flag.Int("rows", 200_000, "payouts in each step of a benchmark")
 
 const benchmarkKeyCount = 2000
 

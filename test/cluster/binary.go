@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -121,6 +122,8 @@ type Command struct {
 type Result struct {
 	ExitCode       int
 	Stdout, Stderr string
+	// PeakMemoryKiB is the largest resident size. Linux reports at least that of the test at the start.
+	PeakMemoryKiB int64
 }
 
 // commandTimeout allows for compiling the module on two busy cores.
@@ -138,7 +141,7 @@ func (c Command) Run(t testing.TB) Result {
 	if err := command.Run(); command.ProcessState == nil || ctx.Err() != nil {
 		t.Fatalf("run %q: %v\n%s%s", c.Arguments, errors.Join(err, ctx.Err()), &stdout, &stderr)
 	}
-	return Result{command.ProcessState.ExitCode(), stdout.String(), stderr.String()}
+	return Result{command.ProcessState.ExitCode(), stdout.String(), stderr.String(), command.ProcessState.SysUsage().(*syscall.Rusage).Maxrss}
 }
 
 // RequireSuccess runs the command, requires exit code 0 and returns its stdout.

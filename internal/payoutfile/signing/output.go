@@ -75,49 +75,6 @@ func openReceiptFile(pending *pendingOutput, rows *payoutfile.File, verifier *re
 	return f, nil
 }
 
-func (f *receiptFile) indexOldReceipts() error {
-	text := bufio.NewReaderSize(f.old, payoutfile.MaxRowSize)
-	for number, offset := 1, int64(0); ; number++ {
-		line, err := payoutfile.ReadLine(text, number)
-		if errors.Is(err, io.EOF) || len(f.orphans) == maxOrphans {
-			return f.checkOrphans()
-		} else if err != nil {
-			return err
-		}
-		if content := bytes.TrimRight(line, " \r\n"); len(content) > 0 {
-			if err := f.indexOldReceipt(content, offset); err != nil {
-				return fmt.Errorf("its line %d %w", number, err)
-			}
-		}
-		offset += int64(len(line))
-	}
-}
-
-func (f *receiptFile) indexOldReceipt(line []byte, offset int64) error {
-	var old receipt.Receipt
-	if err := old.UnmarshalJSON(line); err != nil {
-		return fmt.Errorf("is not a receipt: %w", err)
-	}
-	row, err := f.rows.FindRow(old.RequestID)
-	switch {
-	case err != nil:
-		return fmt.Errorf("was not checked: %w", err)
-	case row == nil:
-		f.orphans[parsePayee(old.BuildRecord())] = old.RequestID
-		return nil
-	case !mayBeReceiptOf(row, &old):
-		return fmt.Errorf("is a receipt for request_id %q, which conflicts with the content of line %d of the payout file; that payout is signed, so restore the row", old.RequestID, row.Line)
-	case f.firstOld != nil && getOrigin(f.firstOld) != getOrigin(&old):
-		return errors.New("is a receipt of another log than the lines before it")
-	}
-	f.firstOld = cmp.Or(f.firstOld, &old)
-	// Equal rows have a line each, and a damaged one must not displace an intact one.
-	if _, isRepeated := f.oldLines[row.Offset]; !isRepeated || f.verifyReceipts([]*receipt.Receipt{&old})[0] == nil && !isIncomplete(&old) {
-		f.oldLines[row.Offset] = lineRange{offset, int64(len(line))}
-	}
-	return nil
-}
-
 // verifyReceipts checks the proofs only if there is a policy. It is safe for concurrent use.
 func (f *receiptFile) verifyReceipts(receipts []*receipt.Receipt) []error {
 	if f.verifier == nil {
