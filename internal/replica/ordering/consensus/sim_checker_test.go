@@ -19,7 +19,7 @@ var errBeyondFaultBound = errors.New("a rolled-back party resumed beside two Byz
 type simCounts struct {
 	schedules, beyondBound, blocks, terms, starts, rollbacks, staleStarts, rejoins, resumedVotes, doubleVotes, syncs uint64
 	// releasedVotes counts Finalize votes that an own Nullify vote had covered.
-	releasedVotes, upgrades uint64
+	releasedVotes, upgrades, provenAnswers uint64
 	// The highest latencies of the liveness mode, during and after the quorum's recovery.
 	maxRecoveryLatency, maxLatency time.Duration
 }
@@ -30,6 +30,7 @@ func (c *simCounts) addCounts(other simCounts) {
 	c.blocks += other.blocks
 	c.terms += other.terms
 	c.releasedVotes += other.releasedVotes
+	c.provenAnswers += other.provenAnswers
 	c.upgrades += other.upgrades
 	c.starts += other.starts
 	c.rollbacks += other.rollbacks

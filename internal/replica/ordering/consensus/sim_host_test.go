@@ -46,9 +46,10 @@ type simHost struct {
 	index int
 	id    protocol.PartyID
 	// core is nil while the host is down.
-	core   *Core
-	pool   *mempool.Core
-	signer simSigner
+	core     *Core
+	pool     *mempool.Core
+	signer   simSigner
+	resolver simResolver
 	// incarnation invalidates the scheduled actions of a crashed process.
 	incarnation uint64
 	clockOffset time.Duration
@@ -83,7 +84,7 @@ type simHost struct {
 }
 
 func (s *simulation) addHost(id protocol.PartyID) *simHost {
-	h := &simHost{sim: s, index: len(s.hosts), id: id}
+	h := &simHost{sim: s, index: len(s.hosts), id: id, resolver: simResolver{held: make(map[int]bool)}}
 	h.disk.records = [][]byte{encodeRecovery(protocol.Digest{}, id, durableRecovery{})}
 	h.takeBackup()
 	s.hosts = append(s.hosts, h)
@@ -169,6 +170,7 @@ func (h *simHost) startCoreAfter(previous *Core) {
 		panic(fmt.Sprintf("%s cannot start: %v", h.id, err))
 	}
 	h.core = core
+	h.pool.SetMinPeerCount(core.GetMinPeerCount())
 	h.takeOutput()
 	h.announceLinks(true)
 	h.connectPeers()

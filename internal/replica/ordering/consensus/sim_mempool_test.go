@@ -21,6 +21,9 @@ var simEnvelopeBytes = make([]byte, 40<<10)
 type simEnvelope struct {
 	*protocol.Envelope
 	submittedAt time.Duration
+	// matchIndexes are the entries that have its request IDs, in ascending order.
+	matchIndexes  []uint64
+	oldChunkCount int
 	// finalizedAt is when each host last had its final block with all envelopes, or zero.
 	finalizedAt [maxSimHosts]time.Duration
 
@@ -64,7 +67,10 @@ func (s *simulation) submitEnvelopeTo(parties protocol.PartySet, submitterID str
 func (h *simHost) offerEnvelope(envelope *protocol.Envelope, source protocol.PartyID) {
 	isNew, err := h.pool.Offer(envelope, source)
 	if isNew {
-		err = h.pool.AddVerified(envelope, source, mempool.Verification{})
+		resolution := h.inspectEnvelope(envelope.Digest)
+		if err = h.pool.AddVerified(envelope, source, mempool.Verification{Resolution: resolution}); err == nil {
+			h.startTask(envelope.Digest, resolution)
+		}
 	}
 	if err != nil {
 		h.sim.logf("%s refuses envelope %d: %v", h.id, getEnvelopeIndex(envelope.Digest), err)
@@ -87,8 +93,11 @@ func (h *simHost) startMempool() {
 	h.markComplete(h.disk.blocks)
 	wasApplied := func(digest protocol.Digest) bool { return applied[digest] }
 	h.pool = mempool.New(mempool.Config{Self: h.id, LastBlock: lastBlock, WasApplied: wasApplied, GetActivatedVersion: h.getActivatedVersion}, h.getClock())
+	h.resolver.tasks, h.resolver.linkFreeAt, h.resolver.archiveFreeAt = make(map[int]*simTask), 0, 0
 	for _, envelope := range h.disk.spool {
-		h.pool.Restore(envelope, mempool.Resolution{})
+		if resolution := h.inspectEnvelope(envelope.Digest); h.pool.Restore(envelope, resolution) {
+			h.startTask(envelope.Digest, resolution)
+		}
 	}
 }
 
@@ -133,6 +142,7 @@ func (h *simHost) takeMempoolOutput() {
 	}
 	h.startRanges()
 	output := h.pool.TakeOutput()
+	h.takeResolutionOutput(output)
 	h.markComplete(output.Blocks)
 	for _, message := range output.Messages {
 		for _, peer := range s.hosts {
@@ -157,7 +167,12 @@ func (h *simHost) startSpooling(envelopes []*protocol.Envelope) {
 }
 
 func (h *simHost) receiveMempoolMessage(from *simHost, message mempool.Message) {
-	h.pool.ReceiveAcknowledgements(from.id, message.Acknowledgements)
+	if from.resolver.acknowledges == 0 || from.resolver.acknowledges.Contains(h.id) {
+		h.pool.ReceiveAcknowledgements(from.id, message.Acknowledgements)
+	}
+	for _, query := range message.MatchQueries {
+		h.answerMatchQuery(from, query)
+	}
 	for _, query := range message.Queries {
 		data, height := h.pool.FindEnvelope(query.Digest)
 		isHeld := data != nil || height != 0 || query.Height != 0 && query.Height <= uint64(len(h.disk.blocks))
@@ -190,7 +205,11 @@ func (p simPayloads) BuildPayload(ancestors []*protocol.Block, timestampMS uint6
 
 func (p simPayloads) CheckPayload(ancestors []*protocol.Block, block *protocol.Block, leader protocol.PartyID) protocol.Verdict {
 	p.checkAncestors(append(slices.Clip(ancestors), block))
-	return p.Core.CheckPayload(ancestors, block, leader)
+	verdict := p.Core.CheckPayload(ancestors, block, leader)
+	if verdict == protocol.BlockValid {
+		p.host.checkResolved("votes for", block.Envelopes)
+	}
+	return verdict
 }
 
 // checkAncestors asserts that blocks continue the chain that the mempool has been given. It cannot
