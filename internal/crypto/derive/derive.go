@@ -53,20 +53,37 @@ type Key struct {
 // ComputeKeys sets Tweak and PublicKey of each key. Keys of any roots share vector lanes
 // and field inversions, so one call for many keys is several times as fast as a call for each.
 func ComputeKeys(keys []Key) {
+	computeTweaks(keys)
+	selected := make([]*Key, len(keys))
+	for i := range keys {
+		selected[i] = &keys[i]
+	}
+	computePublicKeys(selected)
+}
+
+func computeTweaks(keys []Key) {
+	tweaks := make([]edwards25519.Scalar, len(keys))
+	curve.HashToScalars(tweaks, func(buffer []byte, i int) []byte {
+		buffer = append(buffer, keys[i].Root.hashPrefix...)
+		return append(append(buffer, byte(len(keys[i].ID))), keys[i].ID...)
+	})
+	for i := range keys {
+		keys[i].Tweak = tweaks[i]
+	}
+}
+
+// computePublicKeys needs the tweaks of keys.
+func computePublicKeys(keys []*Key) {
 	size := min(len(keys), groupSize)
 	tweaks, points, encodings := make([]edwards25519.Scalar, size), make([]curve.Point, size), make([]curve.Affine, size)
 	for group := range slices.Chunk(keys, groupSize) {
-		curve.HashToScalars(tweaks[:len(group)], func(buffer []byte, i int) []byte {
-			buffer = append(buffer, group[i].Root.hashPrefix...)
-			return append(append(buffer, byte(len(group[i].ID))), group[i].ID...)
-		})
-		for i := range group {
-			points[i] = group[i].Root.point
+		for i, key := range group {
+			tweaks[i], points[i] = key.Tweak, key.Root.point
 		}
 		curve.AddGeneratorMultiples(points[:len(group)], tweaks[:len(group)])
 		curve.EncodePoints(encodings[:len(group)], points[:len(group)])
-		for i := range group {
-			group[i].Tweak, group[i].PublicKey = tweaks[i], encodings[i].Compress()
+		for i, key := range group {
+			key.PublicKey = encodings[i].Compress()
 		}
 	}
 }

@@ -3,6 +3,7 @@ package derive_test
 import (
 	"crypto/sha512"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -49,17 +50,46 @@ func TestRootNeedsPrimeOrder(t *testing.T) {
 	}
 }
 
+func TestCacheGivesTheComputedKeys(t *testing.T) {
+	roots, cache := []*derive.Root{newRoot(protocol.Digest{}, 5), newRoot(protocol.Digest{}, 6)}, new(derive.Cache)
+	source := rand.New(rand.NewPCG(1, 1))
+	// Among 4,000 keys, dozens of pairs share a slot.
+	for range 100 {
+		keys := make([]derive.Key, 100)
+		for i := range keys {
+			keys[i] = derive.Key{Root: roots[source.IntN(2)], ID: fmt.Append(nil, source.IntN(2000))}
+		}
+		expected := slices.Clone(keys)
+		derive.ComputeKeys(expected)
+		cache.ComputeKeys(keys)
+		for i, key := range keys {
+			if key.PublicKey != expected[i].PublicKey || key.Tweak.Equal(&expected[i].Tweak) != 1 {
+				t.Fatalf("key %s has public key %x, expected %x", key.ID, key.PublicKey, expected[i].PublicKey)
+			}
+		}
+	}
+}
+
+// BenchmarkComputeKeys draws batches from a million keys.
 func BenchmarkComputeKeys(b *testing.B) {
-	for _, keyCount := range []int{1, 8, 256} {
-		b.Run(fmt.Sprint(keyCount), func(b *testing.B) {
-			root, keys := newRoot(protocol.Digest{}, 5), make([]derive.Key, keyCount)
-			for i := range keys {
-				keys[i] = derive.Key{Root: root, ID: fmt.Appendf(nil, "merchant-%d", i)}
+	const keyCount = 1_000_000
+	source := rand.New(rand.NewPCG(1, 1))
+	for distribution, draw := range map[string]func() uint64{
+		"zipf": rand.NewZipf(source, 1.1, 1, keyCount-1).Uint64, "uniform": func() uint64 { return source.Uint64N(keyCount) },
+	} {
+		root, keys := newRoot(protocol.Digest{}, 5), make([]derive.Key, keyCount)
+		for i := range keys {
+			keys[i] = derive.Key{Root: root, ID: fmt.Append(nil, "merchant-", draw())}
+		}
+		for _, batchSize := range []int{1, 250} {
+			for variant, compute := range map[string]func([]derive.Key){"plain": derive.ComputeKeys, "cached": new(derive.Cache).ComputeKeys} {
+				b.Run(fmt.Sprint(distribution, "/", batchSize, "/", variant), func(b *testing.B) {
+					for offset := 0; b.Loop(); offset = (offset + batchSize) % keyCount {
+						compute(keys[offset:][:batchSize])
+					}
+					b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*batchSize), "ns/key")
+				})
 			}
-			for b.Loop() {
-				derive.ComputeKeys(keys)
-			}
-			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*keyCount), "ns/key")
-		})
+		}
 	}
 }

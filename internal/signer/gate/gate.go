@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/purlane/custody/internal/crypto/derive"
 	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
@@ -29,6 +30,8 @@ type Gate struct {
 	self   protocol.PartyID
 	log    *LogVerifier
 	shares *share.Store
+	// derivedKeys holds only what the gate has computed itself.
+	derivedKeys derive.Cache
 }
 
 // New returns the gate of party self.
@@ -144,7 +147,7 @@ func (g *Gate) signPayouts(job *Job, evidence *wire.JobEvidence, nonces []*frost
 			return nil, fmt.Errorf("entry %d: %w", evidence.Indexes[i], err)
 		}
 	}
-	secrets, err := keys.verifyDerivations()
+	secrets, err := keys.verifyDerivations(&g.derivedKeys)
 	if err != nil {
 		return nil, err
 	}

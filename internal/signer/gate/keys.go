@@ -18,8 +18,7 @@ type itemSecret struct {
 	tweak  *edwards25519.Scalar
 }
 
-// keySelection finds the secrets for the logged keys of one job. It derives each key anew, in
-// one batch, so the signer keeps nothing for a derived key.
+// keySelection finds the secrets for the logged keys of one job, and derives them in one batch.
 type keySelection struct {
 	shares      *share.Store
 	roots       protocol.PrefixMap[*share.Root]
@@ -53,8 +52,8 @@ func (k *keySelection) addKey(keyID []byte, publicKey *[publicKeySize]byte) erro
 
 // verifyDerivations returns the secret of each item, if every public key in a namespace
 // is the one that its ID derives. So a root never signs for itself.
-func (k *keySelection) verifyDerivations() ([]itemSecret, error) {
-	derive.ComputeKeys(k.derivedKeys)
+func (k *keySelection) verifyDerivations(cache *derive.Cache) ([]itemSecret, error) {
+	cache.ComputeKeys(k.derivedKeys)
 	for i, item := range k.derivedItems {
 		derived, secret := &k.derivedKeys[i], &k.secrets[item]
 		if derived.PublicKey != *secret.publicKey {

@@ -66,7 +66,11 @@ func TestKeyInANamespaceMustBeTheDerivedOne(t *testing.T) {
 		{"an ID outside the namespace", "shop-1", "no share", outside},
 	} {
 		t.Run(test.name, func(t *testing.T) {
+			// An earlier job puts the ID's real key into the gate's cache.
 			a := newAttempt(t)
+			key, shares := deriveKey(clusterID, "merchant-1")
+			a.logRequestOfKeyID("merchant-1", key)
+			assert.RequireValue(a.runSession(t, shares))
 			a.logRequestOfKeyID(test.keyID, test.key)
 			a.requireRefusal(t, test.expected)
 		})
