@@ -114,6 +114,9 @@ func (l *Ledger) Accept(ctx context.Context, receipts io.Reader, options AcceptO
 	if err == nil {
 		err = a.recordRevealedFamilies()
 	}
+	if err == nil && len(a.newNamespaces) > 0 {
+		err = l.commitRecords(record{Namespaces: a.newNamespaces})
+	}
 	if err == nil && options.HasNoUnknownReplacements && a.search.isNeeded() {
 		err = a.checkFileIntact()
 	}
@@ -175,6 +178,8 @@ type acceptance struct {
 	// revealedFamilies is record.Replacements for the imported IDs whose family the ledger lacks.
 	revealedFamilies map[string][]string
 	search           *replacementSearch
+	// newNamespaces is record.Namespaces for those that the log has first proven in this call.
+	newNamespaces []string
 	// invalidLine is the first line that is no authentic receipt, or 0.
 	invalidLine int
 }
@@ -277,6 +282,9 @@ func (a *acceptance) decideLine(line *receiptfile.Line, result *inspection) erro
 	case a.batch.Count == MaxBatchPayouts || a.batch.Size > maxBatchSize:
 		return fmt.Errorf("a batch holds at most %d payouts and 4 GiB; split the file", MaxBatchPayouts)
 	default:
+		if err := a.proveNamespace(result.payout.KeyID); err != nil {
+			return fmt.Errorf("line %d: %w", result.Line, err)
+		}
 		if err := a.search.addFamily(result.payout.getFirstID(), &line.Receipt); err != nil {
 			return err
 		}

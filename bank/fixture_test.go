@@ -37,6 +37,8 @@ type service struct {
 	*logtest.Cluster
 	now   time.Time
 	voids governance.Voids
+	// hidesNamespaces makes FetchNamespace fail.
+	hidesNamespaces bool
 	// leaves holds the hashes of entries.
 	leaves  [][32]byte
 	entries []logclient.ChainEntry

@@ -58,6 +58,8 @@ type record struct {
 	// it is in Refused, or in FailedRefusals, whose families have a paid member.
 	PendingRefusals []string `json:"pending_refusals,omitempty"`
 	FailedRefusals  []string `json:"failed_refusals,omitempty"`
+	// Namespaces holds PREFIX* of those that the log has proven, so that a run without a quorum needs no proof.
+	Namespaces []string `json:"namespaces,omitempty"`
 	// WithoutQuorum is the error that AcceptOptions.AllowWithoutQuorum overrode.
 	WithoutQuorum string `json:"without_quorum,omitzero"`
 }
@@ -68,6 +70,7 @@ type journal struct {
 	bankName, policyText, keysText string
 	voids                          governance.Voids
 	keysPath                       string
+	provenNamespaces               []string
 	// batches is indexed by ordinal. Ordinal 0 is the import of earlier payments. Its Number
 	// is the last batch of the ledger that this one succeeds, or 0, and the others count on.
 	batches []batchInfo
@@ -103,6 +106,7 @@ func (j *journal) applyRecord(next *record) {
 	if next.Keys != "" {
 		j.keysText, j.keysPath = next.Keys, next.KeysPath
 	}
+	j.provenNamespaces = append(j.provenNamespaces, next.Namespaces...)
 	if next.Voids != nil {
 		j.voids = next.Voids
 	}

@@ -30,7 +30,7 @@ func (l *Ledger) SetKeys(keys *KeyList) error {
 	if err != nil {
 		return err
 	}
-	if err := l.checkLostPeriods(known.listLostPeriods(keys)); err != nil {
+	if err := l.checkLostPeriods(known, keys); err != nil {
 		return err
 	}
 	return l.commitRecords(record{Keys: keys.text, KeysPath: keys.Path})
@@ -57,10 +57,10 @@ func (b *batchInfo) getSoleEnd() time.Time {
 
 // checkLostPeriods knows only a range of log times for each batch, so it may also refuse a
 // period that has none of the key's own payouts in that batch.
-func (l *Ledger) checkLostPeriods(lost map[string][]period) error {
+func (l *Ledger) checkLostPeriods(known, next *KeyList) error {
 	isLost := map[period]bool{}
-	for _, periods := range lost {
-		for _, p := range periods {
+	for _, name := range known.mergeNames(next) {
+		for _, p := range known.listLostPeriods(next, name) {
 			isLost[p] = true
 		}
 	}
@@ -70,12 +70,13 @@ func (l *Ledger) checkLostPeriods(lost map[string][]period) error {
 			continue
 		}
 		checkKey := func(keyID, evidence string) error {
-			index := slices.IndexFunc(lost[keyID], batch.overlapsSoleTimes)
+			lost := known.listLostPeriods(next, keyID)
+			index := slices.IndexFunc(lost, batch.overlapsSoleTimes)
 			if index < 0 {
 				return nil
 			}
 			return fmt.Errorf("the sole period of key %q cannot end at %s, or lose the time after it: %s, and may rely on sole periods up to %s; keep the period until after that, and have the next bank start then",
-				keyID, lost[keyID][index].from.Format(time.RFC3339Nano), evidence, batch.getSoleEnd().Format(time.RFC3339Nano))
+				keyID, lost[index].from.Format(time.RFC3339Nano), evidence, batch.getSoleEnd().Format(time.RFC3339Nano))
 		}
 		if ordinal == 0 {
 			for _, keyID := range l.importedSoleKeys {
@@ -87,7 +88,7 @@ func (l *Ledger) checkLostPeriods(lost map[string][]period) error {
 		}
 		err := batch.scanFile(l.getBatchPath(ordinal), func(line []byte, _ int64) error {
 			payout, _ := receipt.ParseRecord(line) // The hash shows any damage.
-			if lost[payout.KeyID] == nil || !mayRelyOnSolePeriod(&payout) {
+			if !mayRelyOnSolePeriod(&payout) || known.listLostPeriods(next, payout.KeyID) == nil {
 				return nil
 			}
 			return checkKey(payout.KeyID, fmt.Sprintf("batch %d has its payout %q", batch.Number, payout.RequestID))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/purlane/custody/internal/account"
 	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/scheme"
 	"github.com/purlane/custody/internal/verify/receiptfile"
 	"github.com/purlane/custody/receipt"
@@ -30,12 +31,14 @@ type KeyList struct {
 	Path string
 	// text is the list without comments. It is never empty.
 	text string
-	// solePeriods has an element for every key, which may be nil.
+	// solePeriods has an element for every key ID and namespace that a line names, which may be nil.
 	solePeriods map[string][]period
-	debits      map[debit]bool
+	// namespaces has PREFIX* for each prefix.
+	namespaces protocol.PrefixMap[string]
+	debits     map[debit]bool
 }
 
-// debit is a key with an account that its version 4 payouts may name as the debtor's.
+// debit is a key or namespace with an account that its version 4 payouts may name as the debtor's.
 type debit struct{ keyID, account string }
 
 // period includes from and excludes until, which is zero for no end.
@@ -53,9 +56,10 @@ func (p period) endsWithin(other period) bool {
 //
 //	KEYS [sole FROM [UNTIL]] [debits ACCOUNT]
 //
-// KEYS is a key ID or a range such as key-{0..99}. With sole, no other bank pays for
+// KEYS is a key ID, a range such as key-{0..99} or a namespace such as merchant-*. With sole, no other bank pays for
 // these keys from the RFC 3339 time FROM up to, but not including, UNTIL. With debits,
 // their version 4 payouts may debit ACCOUNT. A key may have several lines, and # starts a comment.
+// The lines of a namespace apply to each of its keys, except that a key's own sole periods replace those of its namespace.
 func ParseKeyList(input io.Reader) (*KeyList, error) {
 	list := &KeyList{solePeriods: map[string][]period{}, debits: map[debit]bool{}}
 	var text strings.Builder
@@ -99,7 +103,16 @@ func ParseKeyList(input io.Reader) (*KeyList, error) {
 // addKey refuses a period that continues across the end of another. The bank would
 // remain the sole one of a key that has moved, and both banks would pay.
 func (l *KeyList) addKey(keyID string, periods []period) error {
-	known := l.solePeriods[keyID]
+	known, isListed := l.solePeriods[keyID]
+	if prefix, isNamespace := protocol.CutNamespace(keyID); isNamespace && !isListed {
+		if other, overlaps := l.namespaces.FindOverlap(prefix); overlaps {
+			return fmt.Errorf("%s overlaps %s%s, so at most one of them is a namespace", keyID, other, protocol.NamespaceSuffix)
+		}
+		if l.namespaces.Count() == governance.MaxNamespaces {
+			return fmt.Errorf("the list names more than %d namespaces", governance.MaxNamespaces)
+		}
+		l.namespaces = l.namespaces.With(prefix, keyID)
+	}
 	if len(known)+len(periods) > maxKeyPeriods {
 		return fmt.Errorf("key %q has more than %d sole periods", keyID, maxKeyPeriods)
 	}
@@ -134,7 +147,7 @@ func parseKeyLine(words []string) (keyIDs []string, periods []period, err error)
 		return keyIDs, nil, err
 	}
 	if len(words) < 3 || len(words) > 4 || !strings.EqualFold(words[1], "sole") {
-		return nil, nil, fmt.Errorf("%.200q does not have the form KEYS [sole FROM [UNTIL]] [debits ACCOUNT], with one key ID or range", strings.Join(words, " "))
+		return nil, nil, fmt.Errorf("%.200q does not have the form KEYS [sole FROM [UNTIL]] [debits ACCOUNT], with one key ID, range or namespace", strings.Join(words, " "))
 	}
 	var times [2]time.Time
 	for i, word := range words[2:] {
@@ -148,31 +161,61 @@ func parseKeyLine(words []string) (keyIDs []string, periods []period, err error)
 	return keyIDs, []period{{times[0], times[1]}}, nil
 }
 
-// CountKeys returns the number of distinct keys.
-func (l *KeyList) CountKeys() int { return len(l.solePeriods) }
+// CountKeys returns the number of distinct key IDs that the lines name.
+func (l *KeyList) CountKeys() int { return len(l.solePeriods) - l.namespaces.Count() }
+
+// String returns the numbers of keys and namespaces.
+func (l *KeyList) String() string {
+	if l.namespaces.Count() == 0 {
+		return fmt.Sprintf("%d keys", l.CountKeys())
+	}
+	return fmt.Sprintf("%d keys, %d namespaces", l.CountKeys(), l.namespaces.Count())
+}
+
+// findNamespace returns the listed PREFIX* whose prefix starts name, or "".
+func (l *KeyList) findNamespace(name string) string {
+	namespace, _ := l.namespaces.FindPrefixOf([]byte(name))
+	return namespace
+}
 
 func (l *KeyList) hasKey(keyID string) bool {
 	_, isListed := l.solePeriods[keyID]
-	return isListed
+	return isListed || l.findNamespace(keyID) != ""
 }
 
 func (l *KeyList) mayDebit(keyID, debtorAccount string) bool {
-	return l.debits[debit{keyID, debtorAccount}]
+	return l.debits[debit{keyID, debtorAccount}] || l.debits[debit{l.findNamespace(keyID), debtorAccount}]
+}
+
+// findPeriods returns the sole periods of a key ID. For PREFIX* it returns those of the keys in it that have none of their own.
+func (l *KeyList) findPeriods(name string) []period {
+	if own := l.solePeriods[name]; len(own) > 0 {
+		return own
+	}
+	return l.solePeriods[l.findNamespace(name)]
 }
 
 func (l *KeyList) isSoleAt(keyID string, loggedAt time.Time) bool {
-	return slices.ContainsFunc(l.solePeriods[keyID], func(sole period) bool { return sole.containsTime(loggedAt) })
+	return slices.ContainsFunc(l.findPeriods(keyID), func(sole period) bool { return sole.containsTime(loggedAt) })
+}
+
+// mergeNames returns the key IDs and namespaces of both lists, sorted. Each other key has in both
+// lists the periods of one of those namespaces, so a comparison of these names covers all keys.
+func (l *KeyList) mergeNames(other *KeyList) []string {
+	names := slices.AppendSeq(slices.Collect(maps.Keys(l.solePeriods)), maps.Keys(other.solePeriods))
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // CheckDisjoint returns an error if both l and other, the list of another bank, mark their
 // bank as the sole one of a key at some time.
 func (l *KeyList) CheckDisjoint(other *KeyList) error {
-	for _, keyID := range slices.Sorted(maps.Keys(l.solePeriods)) {
-		for _, own := range l.solePeriods[keyID] {
-			for _, foreign := range other.solePeriods[keyID] {
+	for _, name := range l.mergeNames(other) {
+		for _, own := range l.findPeriods(name) {
+			for _, foreign := range other.findPeriods(name) {
 				if own.containsTime(foreign.from) || foreign.containsTime(own.from) {
 					start := slices.MaxFunc([]time.Time{own.from, foreign.from}, time.Time.Compare)
-					return fmt.Errorf("both banks are the sole one of key %q at %s, and both would pay its payouts", keyID, start.Format(time.RFC3339Nano))
+					return fmt.Errorf("both banks are the sole one of key %q at %s, and both would pay its payouts", name, start.Format(time.RFC3339Nano))
 				}
 			}
 		}
@@ -180,34 +223,31 @@ func (l *KeyList) CheckDisjoint(other *KeyList) error {
 	return nil
 }
 
-// listNewEnds returns, by key, the earliest time at which next ends a sole period and l continues it.
+// listNewEnds returns, by key or namespace, the earliest time at which next ends a sole period and l continues it.
 func (l *KeyList) listNewEnds(next *KeyList) map[string]time.Time {
 	ends := map[string]time.Time{}
-	for keyID, periods := range next.solePeriods {
-		for _, ended := range periods {
-			isNew := !ended.until.IsZero() && !next.isSoleAt(keyID, ended.until) && l.isSoleAt(keyID, ended.until) && l.isSoleAt(keyID, ended.until.Add(-time.Nanosecond))
-			if earliest, isListed := ends[keyID]; isNew && (!isListed || ended.until.Before(earliest)) {
-				ends[keyID] = ended.until
+	for _, name := range l.mergeNames(next) {
+		for _, ended := range next.findPeriods(name) {
+			isNew := !ended.until.IsZero() && !next.isSoleAt(name, ended.until) && l.isSoleAt(name, ended.until) && l.isSoleAt(name, ended.until.Add(-time.Nanosecond))
+			if earliest, isListed := ends[name]; isNew && (!isListed || ended.until.Before(earliest)) {
+				ends[name] = ended.until
 			}
 		}
 	}
 	return ends
 }
 
-// listLostPeriods returns, by key of next, the times at which l marks the bank as the sole one
-// and next does not.
-func (l *KeyList) listLostPeriods(next *KeyList) map[string][]period {
-	lost := map[string][]period{}
-	for keyID, keptPeriods := range next.solePeriods {
-		remaining := l.solePeriods[keyID]
-		for _, kept := range keptPeriods {
-			remaining = subtractPeriod(remaining, kept)
-		}
-		if len(remaining) > 0 {
-			lost[keyID] = remaining
-		}
+// listLostPeriods returns the times at which l marks the bank as the sole one of name and next does not.
+// It returns none if next lacks the key.
+func (l *KeyList) listLostPeriods(next *KeyList, name string) []period {
+	if !next.hasKey(name) {
+		return nil
 	}
-	return lost
+	remaining := l.findPeriods(name)
+	for _, kept := range next.findPeriods(name) {
+		remaining = subtractPeriod(remaining, kept)
+	}
+	return remaining
 }
 
 func subtractPeriod(periods []period, removed period) (remaining []period) {

@@ -117,7 +117,7 @@ func (c *bankInitCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Printf("Created the ledger of %s in %s, with %d keys and %d earlier payments.\n", c.Bank, c.Ledger.State, config.Keys.CountKeys(), importedCount)
+	_, err = fmt.Printf("Created the ledger of %s in %s, with %s and %d earlier payments.\n", c.Bank, c.Ledger.State, config.Keys, importedCount)
 	return err
 }
 
@@ -139,7 +139,7 @@ func (c *bankSetKeysCommand) Run(ctx context.Context) error {
 	if err := ledger.SetKeys(keys); err != nil {
 		return err
 	}
-	_, err = fmt.Printf("The key list has %d keys.\n", keys.CountKeys())
+	_, err = fmt.Printf("The key list has %s.\n", keys)
 	return err
 }
 

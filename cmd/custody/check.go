@@ -47,11 +47,11 @@ func (c *setupCheckCommand) Run(ctx context.Context) error {
 	}
 	state, explanation, epochsErr := classifyByEpochs(ctx, policy, latest, publicKeys)
 	if state == "" {
-		ledger, err := fetchCurrentLedger(ctx, policy)
+		secrets, err := fetchCurrentSecrets(ctx, policy)
 		if err != nil {
 			return errors.Join(err, epochsErr)
 		}
-		state, explanation = ledger.ClassifyKeys(publicKeys)
+		state, explanation = secrets.Classify(publicKeys)
 	}
 	if state == "" {
 		return fmt.Errorf("the log of %s does not mention the keys of %s; keep the file, since it may belong to another cluster or to a proposal that is not submitted yet",
@@ -62,7 +62,7 @@ func (c *setupCheckCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-func fetchCurrentLedger(ctx context.Context, policy *receipt.Policy) (*governance.Ledger, error) {
+func fetchCurrentSecrets(ctx context.Context, policy *receipt.Policy) (governance.Secrets, error) {
 	current, err := logclient.FetchCurrentState(ctx, policy, time.Now().Add(-logclient.ClockTolerance), logclient.Options{})
 	if err != nil {
 		return nil, err
@@ -72,7 +72,11 @@ func fetchCurrentLedger(ctx context.Context, policy *receipt.Policy) (*governanc
 		return nil, err
 	}
 	defer log.Close()
-	return log.FetchLedger(ctx, current.Checkpoint.Checkpoint)
+	state, err := log.FetchPublicState(ctx, current.Checkpoint.Checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	return state.Secrets, nil
 }
 
 // classifyByEpochs returns the state of a party's secret if the epoch proofs decide it. That needs no

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"text/tabwriter"
 
@@ -13,13 +15,14 @@ import (
 	"github.com/purlane/custody/internal/verify/audit"
 	"github.com/purlane/custody/internal/verify/keyexport"
 	"github.com/purlane/custody/internal/verify/logclient"
+	"github.com/purlane/custody/receipt"
 )
 
 type keysCommand struct {
 	Policy string `help:"The cluster's trust policy, policy.txt. Only create works without it, and then trusts the gateway." placeholder:"FILE"`
 
 	Create createDerivedKeysCommand `cmd:"" help:"Create keys in a namespace, through a gateway."`
-	List   listKeysCommand          `cmd:"" help:"List the active payout keys."`
+	List   listKeysCommand          `cmd:"" help:"List the independent keys, or those of a namespace."`
 	Export exportKeyCommand         `cmd:"" help:"Print a public key with the proof that the log activated it."`
 }
 
@@ -35,10 +38,15 @@ func createLogClient(ctx context.Context, policyPath string) (*logclient.Client,
 }
 
 type listKeysCommand struct {
-	JSON bool `help:"Print one JSON object a line."`
+	Namespace string `arg:"" optional:"" help:"List the keys of this namespace, such as 'merchant-*', instead of the independent keys."`
+	JSON      bool   `help:"Print one JSON object a line."`
 }
 
 func (c *listKeysCommand) Run(ctx context.Context, parent *keysCommand) error {
+	prefix, isNamespace := protocol.CutNamespace(c.Namespace)
+	if c.Namespace != "" && (!isNamespace || protocol.ValidateKeyName(c.Namespace) != nil) {
+		return fmt.Errorf("%.80q is no namespace, expected a prefix and %s", c.Namespace, protocol.NamespaceSuffix)
+	}
 	log, err := createLogClient(ctx, parent.Policy)
 	if err != nil {
 		return err
@@ -48,25 +56,53 @@ func (c *listKeysCommand) Run(ctx context.Context, parent *keysCommand) error {
 	if err != nil {
 		return err
 	}
-	keys, err := log.ListKeys(ctx, target.Checkpoint.Checkpoint)
+	output := bufio.NewWriter(os.Stdout)
+	printer := &keyPrinter{output: output, usesJSON: c.JSON}
+	if isNamespace {
+		err = listDerivedKeys(ctx, log, target.Checkpoint.Size, prefix, printer)
+	} else {
+		err = listIndependentKeys(ctx, log, target.Checkpoint.Checkpoint, printer)
+	}
+	return errors.Join(err, output.Flush(), target.CheckAge())
+}
+
+func listIndependentKeys(ctx context.Context, log *logclient.Client, checkpoint receipt.Checkpoint, printer *keyPrinter) error {
+	keys, err := log.ListKeys(ctx, checkpoint)
 	if err != nil {
 		return err
 	}
-	if !c.JSON {
-		return errors.Join(printKeyTable(keys), target.CheckAge())
-	}
-	encoder := json.NewEncoder(os.Stdout)
-	for _, key := range keys {
-		if err := encoder.Encode(key); err != nil {
-			return err
-		}
-	}
-	return target.CheckAge()
+	return printer.printKeys(keys)
 }
 
-func printKeyTable(keys []logclient.ListedKey) error {
-	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "KEY ID\tSTATE\tENTRY\tPUBLIC KEY")
+func listDerivedKeys(ctx context.Context, log *logclient.Client, size uint64, prefix string, printer *keyPrinter) error {
+	namespace, err := log.FetchNamespace(ctx, prefix)
+	if err != nil {
+		return err
+	}
+	return log.VisitDerivedKeys(ctx, size, namespace, printer.printKeys)
+}
+
+// keyPrinter aligns each call's rows by themselves, so that it holds no earlier ones.
+type keyPrinter struct {
+	output              io.Writer
+	usesJSON, hasHeader bool
+}
+
+func (p *keyPrinter) printKeys(keys []logclient.ListedKey) error {
+	if p.usesJSON {
+		encoder := json.NewEncoder(p.output)
+		for _, key := range keys {
+			if err := encoder.Encode(key); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	table := tabwriter.NewWriter(p.output, 0, 0, 2, ' ', 0)
+	if !p.hasHeader {
+		fmt.Fprintln(table, "KEY ID\tSTATE\tENTRY\tPUBLIC KEY")
+		p.hasHeader = true
+	}
 	for _, key := range keys {
 		state := "active"
 		if key.Frozen {
@@ -83,6 +119,9 @@ type exportKeyCommand struct {
 }
 
 func (c *exportKeyCommand) Run(ctx context.Context, parent *keysCommand) error {
+	if _, isNamespace := protocol.CutNamespace(c.KeyID); isNamespace {
+		return fmt.Errorf("%q is a namespace, whose root key signs nothing; export one of its keys, or print all with `custody keys list --json '%[1]s'`", c.KeyID)
+	}
 	if err := protocol.ValidateName("key_id", c.KeyID); err != nil {
 		return err
 	}

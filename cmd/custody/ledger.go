@@ -91,14 +91,14 @@ func (c *listGovernanceCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ledger, err := log.FetchLedger(ctx, target.Checkpoint.Checkpoint)
+	state, err := log.FetchPublicState(ctx, target.Checkpoint.Checkpoint)
 	if err != nil {
 		return fmt.Errorf("read the proposals of the log: %w", err)
 	}
 	if c.JSON {
-		err = json.NewEncoder(os.Stdout).Encode(ledger.BuildListing())
+		err = json.NewEncoder(os.Stdout).Encode(state.Listing)
 	} else {
-		_, err = fmt.Printf("Verified from %s at %d entries\n\n%s", target.Checkpoint.Origin, target.Checkpoint.Size, ledger.BuildListing())
+		_, err = fmt.Printf("Verified from %s at %d entries\n\n%s", target.Checkpoint.Origin, target.Checkpoint.Size, state.Listing)
 	}
 	return errors.Join(err, target.CheckAge())
 }

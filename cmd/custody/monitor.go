@@ -24,7 +24,7 @@ type monitorCommand struct {
 	Policy         string          `required:"" placeholder:"FILE" help:"The cluster's trust policy, policy.txt."`
 	State          string          `required:"" placeholder:"DIR" help:"Directory for the accepted checkpoint and for evidence files."`
 	Once           bool            `help:"Make one pass and exit: 0 if all is consistent, 3 with signed proof of misbehaviour, 1 otherwise."`
-	Keys           []string        `name:"key" placeholder:"KEY_ID" help:"Also list the new entries of these keys, and the changes of their permissions. Repeat the flag, or separate IDs with commas."`
+	Keys           []string        `name:"key" placeholder:"KEY_ID" help:"Also list the new entries of these keys or namespaces, such as 'merchant-*', and the changes of their permissions. Repeat the flag, or separate IDs with commas."`
 	Receipts       string          `placeholder:"FILE" help:"With --key: report payouts that have no receipt in FILE."`
 	ExpectedIDs    string          `name:"expected-ids" placeholder:"FILE" help:"With --key: report payouts whose request ID is not a line of FILE."`
 	Expected       string          `placeholder:"FILE" help:"With --key and --receipts: report payouts that the payout file FILE lacks, or has with another message."`

@@ -21,7 +21,7 @@ type reconcileCommand struct {
 	TimeZone       string          `default:"UTC" help:"Time zone of --day, such as Europe/Berlin."`
 	From           uint64          `xor:"from" placeholder:"INDEX" help:"First index to compare. Default: 0."`
 	To             *uint64         `xor:"to" placeholder:"INDEX" help:"First index after the range. Default: the end of the log."`
-	Key            []string        `placeholder:"KEY_ID" help:"Compare only these keys."`
+	Key            []string        `placeholder:"KEY_ID" help:"Compare only these keys, or namespaces such as 'merchant-*'."`
 	Submitter      string          `placeholder:"ID" help:"Compare only this submitter's requests."`
 	Format         string          `enum:"table,csv,json" default:"table" help:"Output format: table, csv or json."`
 	Expected       []string        `sep:"none" placeholder:"FILE" help:"A payout file of the intended payouts. A logged payout that no such file has, or that is void, is a difference. Repeatable."`

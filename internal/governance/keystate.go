@@ -2,7 +2,9 @@ package governance
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/purlane/custody/internal/protocol"
@@ -20,46 +22,65 @@ const (
 	KeyRetired KeyState = "retired"
 )
 
-// ClassifyKeys returns the state of the secret with publicKeys, and a sentence that
-// explains it. A secret is retired only if none of its keys is needed. The state is
-// empty if the ledger knows none of them.
-func (l *Ledger) ClassifyKeys(publicKeys [][]byte) (state KeyState, explanation string) {
-	if party, found := findOwner(l.membership, publicKeys); found {
-		return KeyCurrent, fmt.Sprintf("It belongs to %s in the current epoch %d.", party, l.membership.Epoch)
-	}
-	if party, found := findOwner(l.pending, publicKeys); found {
-		return KeyPending, fmt.Sprintf("It belongs to %s in the approved epoch %d, which has not begun.", party, l.pending.Epoch)
-	}
-	for earlier := l.membership.Previous; earlier != nil; earlier = earlier.Previous {
-		if party, found := findOwner(earlier, publicKeys); found {
-			return KeyRetired, fmt.Sprintf("It belonged to %s until the end of epoch %d.", party, earlier.Epoch)
-		}
-	}
-	for _, key := range publicKeys {
-		if id, isCurrentKey := l.FindSubmitter(key); isCurrentKey && !l.submitters[id].Revoked {
-			return KeyCurrent, fmt.Sprintf("It belongs to submitter %s.", id)
-		}
-		if id, found := l.keyOwners[[32]byte(key)]; found {
-			return KeyRetired, fmt.Sprintf("It belonged to submitter %s, which was revoked or has another key.", id)
-		}
-		if bytes.Contains(l.dealtKeys, key) {
-			return KeyRetired, "It belongs to a refresh that was abandoned."
+// ListedSecret is the state of the secret of one public key, with a sentence that explains it.
+type ListedSecret struct {
+	PublicKey   []byte   `json:"public_key"`
+	State       KeyState `json:"state"`
+	Explanation string   `json:"explanation"`
+}
+
+// Secrets has each key that the log mentions once. The keys that the cluster needs come first.
+type Secrets []ListedSecret
+
+// Classify returns the state of the secret with publicKeys, and its explanation. A secret is
+// retired only if none of its keys is needed. The state is empty if s has none of them.
+func (s Secrets) Classify(publicKeys [][]byte) (state KeyState, explanation string) {
+	for _, secret := range s {
+		if slices.ContainsFunc(publicKeys, func(key []byte) bool { return bytes.Equal(key, secret.PublicKey) }) {
+			return secret.State, secret.Explanation
 		}
 	}
 	return "", ""
 }
 
-// findOwner returns the party that has one of publicKeys in membership, which may be nil.
-func findOwner(membership *protocol.Membership, publicKeys [][]byte) (protocol.PartyID, bool) {
-	if membership == nil {
-		return 0, false
+// ClassifyKeys is Classify for the secrets of l.
+func (l *Ledger) ClassifyKeys(publicKeys [][]byte) (state KeyState, explanation string) {
+	return l.ListSecrets().Classify(publicKeys)
+}
+
+// ListSecrets returns the keys of all parties and submitters so far.
+func (l *Ledger) ListSecrets() (secrets Secrets) {
+	isListed := map[string]bool{}
+	addKey := func(key []byte, state KeyState, format string, operands ...any) {
+		if !isListed[string(key)] {
+			secrets, isListed[string(key)] = append(secrets, ListedSecret{key, state, fmt.Sprintf(format, operands...)}), true
+		}
 	}
-	for _, id := range protocol.AllParties.ListMembers() {
-		for _, key := range membership.GetParty(id).ListKeys() {
-			if slices.ContainsFunc(publicKeys, func(other []byte) bool { return bytes.Equal(key, other) }) {
-				return id, true
+	addParties := func(membership *protocol.Membership, state KeyState, format string) {
+		for _, id := range protocol.AllParties.ListMembers() {
+			for _, key := range membership.GetParty(id).ListKeys() {
+				addKey(key, state, format, id, membership.Epoch)
 			}
 		}
 	}
-	return 0, false
+	addParties(l.membership, KeyCurrent, "It belongs to %s in the current epoch %d.")
+	if l.pending != nil {
+		addParties(l.pending, KeyPending, "It belongs to %s in the approved epoch %d, which has not begun.")
+	}
+	for _, id := range slices.Sorted(maps.Keys(l.submitters)) {
+		if submitter := l.submitters[id]; !submitter.Revoked {
+			addKey(submitter.PublicKey, KeyCurrent, "It belongs to submitter %s.", id)
+		}
+	}
+	for earlier := l.membership.Previous; earlier != nil; earlier = earlier.Previous {
+		addParties(earlier, KeyRetired, "It belonged to %s until the end of epoch %d.")
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(l.keyOwners), func(a, b [32]byte) int { return bytes.Compare(a[:], b[:]) }) {
+		addKey(key[:], KeyRetired, "It belonged to submitter %s, which was revoked or has another key.", l.keyOwners[key])
+	}
+	// A signer key and an encryption key have the same size.
+	for key := range slices.Chunk(l.dealtKeys, ed25519.PublicKeySize) {
+		addKey(key, KeyRetired, "It belongs to a refresh that was abandoned.")
+	}
+	return secrets
 }

@@ -16,7 +16,7 @@ const (
 // GetReadBudget returns the budget of a request for path.
 func GetReadBudget(path string) ReadBudget {
 	switch {
-	case strings.HasPrefix(path, "/tile/"):
+	case strings.HasPrefix(path, "/tile/"), strings.HasPrefix(path, "/derived-keys/"):
 		return TileBudget
 	case strings.HasPrefix(path, "/chain/"), strings.HasPrefix(path, "/chain-starts/"):
 		return ChainBudget

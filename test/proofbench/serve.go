@@ -53,7 +53,16 @@ func (fixedSource) ListVoids() governance.Voids                   { return gover
 func (fixedSource) SignProposalList(uint64) cosign.ProposalList   { return cosign.ProposalList{} }
 func (fixedSource) SignAbsence(uint64, string) cosign.Absence     { return cosign.Absence{} }
 func (fixedSource) SignSummary(uint64) governance.Summary         { return governance.Summary{} }
-func (fixedSource) ListKeys(int, int) []logserver.Key             { return nil }
+func (fixedSource) ListKeys(string, int, int) []logserver.Key     { return nil }
+func (fixedSource) SignState(uint64, [32]byte) []byte             { return nil }
+
+func (fixedSource) FindNamespace(string) (logserver.Namespace, bool) {
+	return logserver.Namespace{}, false
+}
+
+func (fixedSource) GetPermissions() governance.Permissions {
+	return governance.NewLedger(new(protocol.Membership)).GetPermissions()
+}
 
 func (fixedSource) SignSizeStatement(cosign.Challenge) cosign.SizeStatement {
 	return cosign.SizeStatement{}

@@ -11,15 +11,12 @@ import (
 // lookup fails while any part of it is missing.
 func (v *view) serveAbsence(_ *http.Request, argument string) (response, error) {
 	sizeText, id, _ := strings.Cut(argument, "/")
-	size, err := parseNumber("size", sizeText)
+	size, err := v.parsePublishedSize(sizeText)
 	if err != nil {
 		return response{}, err
 	}
 	if err := protocol.ValidateRequestID(id); err != nil {
 		return response{}, newStatusError(http.StatusBadRequest, "%v", err)
-	}
-	if _, publishedSize := v.source.GetPublished(); size > publishedSize {
-		return response{}, newStatusError(http.StatusNotFound, "size is %d, but the published log has %d entries", size, publishedSize)
 	}
 	index, found, err := v.store.FindRequest([]byte(id))
 	if err != nil {

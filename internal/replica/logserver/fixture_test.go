@@ -83,7 +83,15 @@ func (*testSource) SignSizeStatement(cosign.Challenge) cosign.SizeStatement {
 	return cosign.SizeStatement{}
 }
 
-func (s *testSource) ListKeys(offset, limit int) []Key {
+func (*testSource) FindNamespace(string) (Namespace, bool) { return Namespace{}, false }
+
+func (*testSource) GetPermissions() governance.Permissions {
+	return governance.NewLedger(new(protocol.Membership)).GetPermissions()
+}
+
+func (*testSource) SignState(uint64, [32]byte) []byte { return nil }
+
+func (s *testSource) ListKeys(_ string, offset, limit int) []Key {
 	return s.keys[min(offset, len(s.keys)):min(offset+limit, len(s.keys))]
 }
 

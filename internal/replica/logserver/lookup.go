@@ -31,7 +31,7 @@ type keyLookup struct {
 
 type listedKey struct {
 	KeyID           string `json:"key_id"`
-	PublicKey       []byte `json:"public_key"`
+	PublicKey       []byte `json:"public_key,omitempty"`
 	ActivationIndex uint64 `json:"activation_index"`
 	Frozen          bool   `json:"frozen"`
 }
@@ -137,7 +137,7 @@ func (v *view) serveKeyList(request *http.Request, _ string) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
-	keys := v.source.ListKeys(offset, limit)
+	keys := v.source.ListKeys("", offset, limit)
 	result := keyList{Keys: make([]listedKey, len(keys))}
 	for i := range keys {
 		key := &keys[i]

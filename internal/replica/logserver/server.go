@@ -4,6 +4,7 @@ package logserver
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -56,8 +57,13 @@ type Source interface {
 	// CanSign returns that field of the report, without examining the store's files.
 	CanSign() bool
 	FindKey(id string) (Key, bool)
-	// ListKeys returns keys in activation order.
-	ListKeys(offset, limit int) []Key
+	// ListKeys returns the keys of the namespace with prefix in activation order, or the independent keys if that is empty.
+	ListKeys(prefix string, offset, limit int) []Key
+	// FindNamespace finds only a namespace that has its root.
+	FindNamespace(prefix string) (Namespace, bool)
+	// GetPermissions returns those of the applied blocks, and SignState signs without a check.
+	GetPermissions() governance.Permissions
+	SignState(size uint64, stateHash [sha256.Size]byte) []byte
 	DescribeKeyAccess(id string) governance.KeyAccess
 	ListVoids() governance.Voids
 	// SignProposalList returns the list for a size that is at most the published one.
@@ -79,6 +85,7 @@ type Server struct {
 	logger    *slog.Logger
 	bundles   *bundleCache
 	history   sizeHistory
+	state     stateCache
 	responses *prometheus.CounterVec
 
 	// Tiles have their own budget, and yield to chains, so that audits cannot starve monitors.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"time"
@@ -84,12 +85,32 @@ func (p *phase) FindKey(id string) (logserver.Key, bool) {
 	return describeKey(key), true
 }
 
-func (p *phase) ListKeys(offset, limit int) []logserver.Key {
-	var keys []logserver.Key
-	for _, key := range p.machine.ListKeys(offset, limit) {
+func (p *phase) ListKeys(prefix string, offset, limit int) (keys []logserver.Key) {
+	var listed []state.Key
+	if prefix == "" {
+		listed = p.machine.ListKeys(offset, limit)
+	} else {
+		listed = p.machine.ListDerivedKeys(prefix, offset, limit)
+	}
+	for _, key := range listed {
 		keys = append(keys, describeKey(key))
 	}
 	return keys
+}
+
+func (p *phase) FindNamespace(prefix string) (logserver.Namespace, bool) {
+	for _, found := range p.machine.ListNamespaces() {
+		if found.Prefix == prefix && found.Root != nil {
+			return logserver.Namespace{RootIndex: found.RootIndex, KeyCount: found.KeyCount, MaxKeys: found.MaxKeys, Frozen: found.Frozen, Limits: found.Limits}, true
+		}
+	}
+	return logserver.Namespace{}, false
+}
+
+func (p *phase) GetPermissions() governance.Permissions { return p.machine.GetPermissions() }
+
+func (p *phase) SignState(size uint64, stateHash [sha256.Size]byte) []byte {
+	return governance.SignState(p.configuration.CosignerKey, p.configuration.Membership.Origin, size, stateHash)
 }
 
 func (p *phase) DescribeKeyAccess(id string) governance.KeyAccess {

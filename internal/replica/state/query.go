@@ -66,6 +66,13 @@ func (m *Machine) DescribeKeyAccess(id string) governance.KeyAccess {
 	return m.ledger.DescribeKeyAccess(number)
 }
 
+// GetPermissions returns those of the applied blocks.
+func (m *Machine) GetPermissions() governance.Permissions {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.ledger.GetPermissions()
+}
+
 // ListVoids returns the voids of the applied blocks.
 func (m *Machine) ListVoids() governance.Voids {
 	m.mutex.RLock()

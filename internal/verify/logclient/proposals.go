@@ -108,7 +108,7 @@ func (c *Client) fetchProposalList(ctx context.Context, source *party, size uint
 
 // fetchWhenPublished waits for source to publish the size in path, which under load is a moment
 // after the first party has.
-func fetchWhenPublished[Statement cosign.ProposalList | cosign.Absence | governance.Summary](ctx context.Context, c *Client, source *party, path string) (statement Statement, err error) {
+func fetchWhenPublished[Statement cosign.ProposalList | cosign.Absence | governance.Summary | governance.Statement | keyPage](ctx context.Context, c *Client, source *party, path string) (statement Statement, err error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	for {

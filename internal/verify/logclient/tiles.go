@@ -1,6 +1,7 @@
 package logclient
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -24,6 +25,8 @@ const TileWidth = 1 << tileHeight
 const (
 	tileHeight     = 8
 	upperCacheSize = 16
+	// readAheadBundles is the number of entry bundles that a scan has in flight.
+	readAheadBundles = 64
 )
 
 // Tree reads the tiles of one checkpoint. It verifies from the root downwards:
@@ -111,6 +114,34 @@ func (t *Tree) FetchBundle(ctx context.Context, bundleIndex uint64) ([][]byte, e
 		}
 		return entries, nil
 	})
+}
+
+// ScanBundles calls visit with the entries from index from up to, but not including, index to, in order.
+// It passes the index of the first entry with each part of a bundle.
+func (t *Tree) ScanBundles(ctx context.Context, from, to uint64, visit func(firstIndex uint64, entries [][]byte) error) error {
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var pending []func() ([][]byte, error)
+	for index := from; index < to; pending = pending[1:] {
+		for next := index/TileWidth + uint64(len(pending)); len(pending) < readAheadBundles && next*TileWidth < to; next++ {
+			getBundle := sync.OnceValues(func() ([][]byte, error) { return t.FetchBundle(ctx, next) })
+			readers.Go(func() { _, _ = getBundle() })
+			pending = append(pending, getBundle)
+		}
+		entries, err := pending[0]()
+		if err := cmp.Or(ctx.Err(), err); err != nil {
+			return fmt.Errorf("entry %d: %w", index, err)
+		}
+		entries = entries[index%TileWidth:]
+		entries = entries[:min(uint64(len(entries)), to-index)]
+		if err := visit(index, entries); err != nil {
+			return err
+		}
+		index += uint64(len(entries))
+	}
+	return nil
 }
 
 // getTile returns a verified tile. The caller holds upperMutex if id.level > 0.

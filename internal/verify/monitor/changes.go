@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
 )
@@ -20,8 +21,11 @@ type Change struct {
 	Time  time.Time `json:"time"`
 	// Operation is its name on the command line, such as grant-keys.
 	Operation string `json:"operation"`
-	// KeyIDs are the followed keys that it names, or that its submitter can use.
-	KeyIDs      []string `json:"key_ids"`
+	// KeyIDs are the followed keys and namespaces that it names, or that its submitter can use. They
+	// include each key that it names in a followed namespace, and each followed key of a namespace that it names.
+	KeyIDs []string `json:"key_ids"`
+	// Namespaces are those that it names in place of followed keys. A key's own freeze and limits then remain.
+	Namespaces  []string `json:"namespaces,omitempty"`
 	SubmitterID string   `json:"submitter_id,omitempty"`
 	// Detail is the limit, prefix or time that it sets.
 	Detail string `json:"detail,omitempty"`
@@ -35,12 +39,12 @@ type keyPermissions struct {
 	Grants map[string]bool `json:"grants,omitempty"`
 }
 
-// applyOperation updates the grants, and reports whether operation concerns the key.
-// isNamed says that operation lists the key.
-func (p *keyPermissions) applyOperation(operation *governance.Operation, isNamed bool) bool {
+// applyOperation updates the grants, and reports whether operation concerns the key. isNamed says that
+// operation lists the key, and isPartial that it lists only some keys of the namespace.
+func (p *keyPermissions) applyOperation(operation *governance.Operation, isNamed, isPartial bool) bool {
 	isGranted, wasGranted := p.Grants[operation.SubmitterID]
 	switch kind := operation.Kind; {
-	case isNamed && (kind == governance.KindGrantKeys || kind == governance.KindWithdrawKeys):
+	case isNamed && (kind == governance.KindGrantKeys || kind == governance.KindWithdrawKeys && !isPartial):
 		if p.Grants == nil {
 			p.Grants = map[string]bool{}
 		}
@@ -95,26 +99,54 @@ func (f *keyFollower) advanceProposalsSize(size uint64) {
 	}
 }
 
+// groupNames returns, for each followed key or namespace, what names covers of it: its own ID, or keys of the namespace.
+func (f *keyFollower) groupNames(names []string) map[*keyState][]string {
+	grouped := map[*keyState][]string{}
+	for _, name := range names {
+		owner := f.findOwner(name)
+		if owner != nil {
+			grouped[owner] = append(grouped[owner], name)
+		}
+		if _, isNamespace := protocol.CutNamespace(name); !isNamespace || owner != nil {
+			continue
+		}
+		for _, key := range f.keys {
+			if protocol.MatchKeyName(name, key.ID) {
+				grouped[key] = append(grouped[key], key.ID)
+			}
+		}
+	}
+	return grouped
+}
+
 func (f *keyFollower) emitChanges(proposal *logclient.LoggedProposal) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	var changes []Change
 	for i := range proposal.Operations {
-		operation, isNamed := &proposal.Operations[i], map[*keyState]bool{}
-		for _, keyID := range operation.ListKeyIDs() {
-			isNamed[f.keysByID[keyID]] = true
-		}
+		operation := &proposal.Operations[i]
+		namedIDs := f.groupNames(operation.ListKeyIDs())
 		change := Change{
 			Index: proposal.Index, Time: proposal.Time, Operation: operation.Kind.String(),
 			SubmitterID: operation.SubmitterID, Detail: operation.DescribeValue(),
 		}
 		for _, key := range f.keys {
-			if key.ProposalsSize <= proposal.Index && key.applyOperation(operation, isNamed[key]) {
-				change.KeyIDs = append(change.KeyIDs, key.ID)
-				key.ChangeCount++
+			names := namedIDs[key]
+			isPartial := len(names) > 0 && !slices.Contains(names, key.ID)
+			if key.ProposalsSize > proposal.Index || !key.applyOperation(operation, len(names) > 0, isPartial) {
+				continue
 			}
+			if !isPartial {
+				names = []string{key.ID}
+			}
+			change.KeyIDs = append(change.KeyIDs, names...)
+			key.ChangeCount++
 		}
 		if len(change.KeyIDs) > 0 {
+			change.Namespaces = slices.DeleteFunc(slices.Clone(operation.KeyPatterns), func(name string) bool {
+				return !strings.HasSuffix(name, protocol.NamespaceSuffix) || f.keysByID[name] != nil ||
+					!slices.ContainsFunc(change.KeyIDs, func(keyID string) bool { return protocol.MatchKeyName(name, keyID) })
+			})
 			changes = append(changes, change)
 		}
 	}
@@ -177,6 +209,9 @@ func (c *Change) String() string {
 		keyIDs = append(slices.Clone(keyIDs[:maxPrintedKeys]), fmt.Sprintf("(%d more)", len(keyIDs)-maxPrintedKeys))
 	}
 	text := fmt.Sprintf("change %d %s %s keys=%s", c.Index, c.Time.Format(time.RFC3339), c.Operation, strings.Join(keyIDs, ","))
+	if len(c.Namespaces) > 0 {
+		text += " through=" + strings.Join(c.Namespaces, ",")
+	}
 	if c.SubmitterID != "" {
 		text += fmt.Sprintf(" submitter=%q", c.SubmitterID)
 	}

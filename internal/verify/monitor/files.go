@@ -225,7 +225,7 @@ func (f *keyFollower) readReceipts(ctx context.Context) error {
 func (f *keyFollower) recordOutcome(line *receiptfile.Line, outcomes map[string]messageHash) {
 	if line.Cancellation != nil {
 		outcomes[line.Cancellation.RequestID] = messageHash{}
-	} else if key := f.keysByID[line.Receipt.KeyID]; key != nil {
+	} else if key := f.findOwner(line.Receipt.KeyID); key != nil {
 		requestID, hash := line.Receipt.RequestID, f.config.hashMessage(line.Receipt.BuildRecord())
 		f.mutex.Lock()
 		defer f.mutex.Unlock()

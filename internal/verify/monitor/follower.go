@@ -32,6 +32,7 @@ const (
 
 // KeyConfig selects the merchant's view of some keys.
 type KeyConfig struct {
+	// IDs holds key IDs and namespaces. A key in one of those namespaces is followed only as a part of it.
 	IDs []string
 	// The files list the payouts that the merchant knows: as receipts, as one request
 	// ID a line, and as a payout file. Each is read again when it changes, and a pipe only once. If all are
@@ -65,10 +66,12 @@ func (c *KeyConfig) hasFiles() bool { return c.ReceiptsFile != "" || c.ExpectedI
 // tasks, so that neither can delay the polling of checkpoints.
 type keyFollower struct {
 	// client is that of the current epoch.
-	client                            atomic.Pointer[logclient.Client]
-	config                            *KeyConfig
-	keys                              []*keyState // in the order of config.IDs
-	keysByID                          map[string]*keyState
+	client   atomic.Pointer[logclient.Client]
+	config   *KeyConfig
+	keys     []*keyState // in the order of config.IDs
+	keysByID map[string]*keyState
+	// namespaces holds those of keys that are namespaces.
+	namespaces                        protocol.PrefixMap[*keyState]
 	historySlots, recentSlots         chan struct{}
 	reloadTask, pollTask, changesTask task
 	changesStartedAt                  time.Time
@@ -108,10 +111,19 @@ func newKeyFollower(client *logclient.Client, config *KeyConfig, state savedKeys
 	f.stallTimeout = max(minStallTimeout, config.getReadTimeout())
 	f.client.Store(client)
 	for _, id := range config.IDs {
-		if err := protocol.ValidateName("key ID", id); err != nil {
+		if err := protocol.ValidateKeyName(id); err != nil {
 			return nil, err
 		}
-		if f.keysByID[id] == nil {
+		if prefix, isNamespace := protocol.CutNamespace(id); isNamespace {
+			if other, overlaps := f.namespaces.FindOverlap(prefix); overlaps && other != prefix {
+				return nil, fmt.Errorf("%s overlaps %s%s, so at most one of them is a namespace", id, other, protocol.NamespaceSuffix)
+			}
+			state.Keys[id] = cmp.Or(state.Keys[id], &keyState{KeyReport: KeyReport{ID: id}})
+			f.namespaces = f.namespaces.With(prefix, state.Keys[id])
+		}
+	}
+	for _, id := range config.IDs {
+		if namespace, isCovered := f.namespaces.FindPrefixOf([]byte(id)); f.keysByID[id] == nil && (!isCovered || namespace.ID == id) {
 			key := cmp.Or(state.Keys[id], &keyState{KeyReport: KeyReport{ID: id}})
 			key.completeAt, key.earlierReceipts = time.Now(), map[string]bool{}
 			f.keys, f.keysByID[id], state.Keys[id] = append(f.keys, key), key, key
@@ -132,7 +144,10 @@ func (f *keyFollower) startTasks(ctx context.Context, checkpoint receipt.Checkpo
 	reload := *f.startReloadTask(ctx)
 	f.pollTask.startUnlessRunning(func() {
 		var requests sync.WaitGroup
-		for keys := range slices.Chunk(f.keys, protocol.MaxHeadsPerRequest) {
+		for _, namespace := range f.namespaces.IterateAll() {
+			requests.Go(func() { f.pollNamespace(ctx, checkpoint, acceptedAt, namespace, reload) })
+		}
+		for keys := range slices.Chunk(slices.DeleteFunc(slices.Clone(f.keys), (*keyState).isNamespace), protocol.MaxHeadsPerRequest) {
 			requests.Go(func() { f.pollHeads(ctx, checkpoint, acceptedAt, keys, reload) })
 		}
 		requests.Wait()
@@ -148,6 +163,17 @@ func (f *keyFollower) canMatchEntries() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.hasReadFiles
+}
+
+// waitUntilMatching reports whether the files have been read. Without them, the whole history would be unknown.
+func (f *keyFollower) waitUntilMatching(ctx context.Context, reload task) bool {
+	return f.canMatchEntries() || f.waitForReload(ctx, reload) && f.canMatchEntries()
+}
+
+// findOwner returns the followed key or namespace that has the key ID or the name PREFIX*, or nil.
+func (f *keyFollower) findOwner(name string) *keyState {
+	namespace, _ := f.namespaces.FindPrefixOf([]byte(name))
+	return cmp.Or(namespace, f.keysByID[name])
 }
 
 // waitForReload returns false if ctx ends first, if the reload has stalled, or if it is overdue and delays the
@@ -203,8 +229,7 @@ func (f *keyFollower) pollHeads(ctx context.Context, checkpoint receipt.Checkpoi
 	}
 	// The parties find the heads only for a recent size, so this request cannot wait for the files.
 	answers := f.client.Load().FetchHeads(ctx, checkpoint.Size, keyIDs)
-	// Without the files, the whole history would be unknown.
-	if !f.canMatchEntries() && (!f.waitForReload(ctx, reload) || !f.canMatchEntries()) {
+	if !f.waitUntilMatching(ctx, reload) {
 		return
 	}
 	f.mutex.Lock()

@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,18 +14,23 @@ import (
 
 // KeyEntry is a request entry whose inclusion in the log is verified.
 type KeyEntry struct {
-	Index       uint64    `json:"index"`
-	Time        time.Time `json:"time"`
-	KeyID       string    `json:"key_id"`
-	RequestID   string    `json:"request_id"`
-	SubmitterID string    `json:"submitter_id"`
-	Commitment  []byte    `json:"commitment"`
+	Index uint64    `json:"index"`
+	Time  time.Time `json:"time"`
+	KeyID string    `json:"key_id"`
+	// Namespace is PREFIX* if the key is followed as a part of it.
+	Namespace   string `json:"namespace,omitempty"`
+	RequestID   string `json:"request_id"`
+	SubmitterID string `json:"submitter_id"`
+	Commitment  []byte `json:"commitment"`
 	// IsUnknown means that the merchant's files did not list RequestID by the end
 	// of the grace period.
 	IsUnknown bool `json:"unknown"`
 }
 
-// KeyReport summarizes the entries of a key that the monitor has read.
+// getOwnerID returns the ID of the entry's keyState.
+func (e *KeyEntry) getOwnerID() string { return cmp.Or(e.Namespace, e.KeyID) }
+
+// KeyReport summarizes the entries of a key or namespace that the monitor has read.
 type KeyReport struct {
 	ID         string `json:"key_id"`
 	PublicKey  []byte `json:"public_key"`
@@ -38,7 +44,7 @@ type KeyReport struct {
 	ChangeCount uint64 `json:"change_count"`
 }
 
-// keyState is the position in one key's chain. Its exported fields are saved.
+// keyState is the position in one key's chain, or that of a namespace. Its exported fields are saved.
 type keyState struct {
 	KeyReport
 	keyPermissions
@@ -63,6 +69,8 @@ type keyState struct {
 	// earlierReceipts holds the request IDs for that comparison.
 	earlierReceipts map[string]bool
 	walkTask        task
+	// minKeyCount is the number of keys that this run has seen a namespace to have.
+	minKeyCount int
 	// err is the error of the last walk.
 	err error
 	// completeAt is when CompleteSize was the size of the log.
@@ -119,10 +127,14 @@ func (k *keyState) advanceWalk(next logclient.ChainEntry) (*KeyEntry, error) {
 
 func (k *keyState) newKeyEntry(index uint64, entry *receipt.RequestEntry) *KeyEntry {
 	// JSON would alter invalid UTF-8, and the saved state would then fail its checksum.
-	return &KeyEntry{
-		Index: index, Time: time.UnixMilli(int64(entry.TimestampMS)).UTC(), KeyID: k.ID, RequestID: string([]rune(string(entry.RequestID))),
+	created := &KeyEntry{
+		Index: index, Time: time.UnixMilli(int64(entry.TimestampMS)).UTC(), KeyID: string([]rune(string(entry.KeyID))), RequestID: string([]rune(string(entry.RequestID))),
 		SubmitterID: string([]rune(string(entry.SubmitterID))), Commitment: slices.Clone(entry.Commitment[:]),
 	}
+	if k.isNamespace() {
+		created.Namespace = k.ID
+	}
+	return created
 }
 
 func (k *keyState) finishWalk() {

@@ -76,10 +76,10 @@ func (s *savedKeys) checkIntegrity() error {
 	}
 	pendingCounts, unknownCounts := map[string]int{}, map[string]int{}
 	for _, entry := range s.Pending {
-		if entry.KeyEntry == nil || s.Keys[entry.KeyID] == nil {
+		if entry.KeyEntry == nil || s.Keys[entry.getOwnerID()] == nil {
 			return errors.New("a pending entry belongs to none of its keys")
 		}
-		pendingCounts[entry.KeyID]++
+		pendingCounts[entry.getOwnerID()]++
 	}
 	for _, payout := range s.Unknown {
 		if s.Keys[payout.KeyID] == nil {

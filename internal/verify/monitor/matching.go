@@ -67,9 +67,9 @@ func (f *keyFollower) applyMatchingRule() {
 		}
 		return resetIDs[keyID]
 	}
-	f.state.Pending = slices.DeleteFunc(f.state.Pending, func(entry pendingEntry) bool { return resetPayout(entry.KeyID, entry.RequestID, entry.RowHash) })
+	f.state.Pending = slices.DeleteFunc(f.state.Pending, func(entry pendingEntry) bool { return resetPayout(entry.getOwnerID(), entry.RequestID, entry.RowHash) })
 	f.state.Unknown = slices.DeleteFunc(f.state.Unknown, func(payout unknownPayout) bool { return resetPayout(payout.KeyID, payout.RequestID, payout.RowHash) })
-	f.state.Uncompared = slices.DeleteFunc(f.state.Uncompared, func(entry *KeyEntry) bool { return resetIDs[entry.KeyID] })
+	f.state.Uncompared = slices.DeleteFunc(f.state.Uncompared, func(entry *KeyEntry) bool { return resetIDs[entry.getOwnerID()] })
 }
 
 // pendingEntry is an entry that the merchant's files do not list yet.
@@ -110,7 +110,7 @@ func (f *keyFollower) isExpected(requestID string, rowHash *[]byte) bool {
 func (f *keyFollower) matchNewEntries(entries []*KeyEntry) {
 	now, firstNew := time.Now(), len(f.state.Pending)
 	for _, entry := range entries {
-		key := f.keysByID[entry.KeyID]
+		key := f.keysByID[entry.getOwnerID()]
 		f.state.Pending = append(f.state.Pending, pendingEntry{entry, f.config.computeDeadline(entry, now), key.ContradictedIDs[entry.RequestID]})
 		delete(key.ContradictedIDs, entry.RequestID)
 		key.PendingCount++
@@ -125,7 +125,7 @@ func (f *keyFollower) resolvePending(first int) {
 	var resolved []*KeyEntry
 	kept := f.state.Pending[:first]
 	for _, entry := range f.state.Pending[first:] {
-		key, isExpected := f.keysByID[entry.KeyID], f.isExpected(entry.RequestID, &entry.RowHash)
+		key, isExpected := f.keysByID[entry.getOwnerID()], f.isExpected(entry.RequestID, &entry.RowHash)
 		isInGracePeriod := entry.Deadline.After(f.filesReadAt)
 		isUndecided := !isExpected && isInGracePeriod || isExpected && f.files.lacksRow(entry.RequestID) && (isInGracePeriod || !f.hasAllRows)
 		if key == nil || isUndecided && len(kept) < maxPendingEntries {
@@ -164,7 +164,7 @@ func (f *keyFollower) addKnown(entry *KeyEntry) {
 func (f *keyFollower) reportKnownAsUnknown(entries []*KeyEntry) {
 	for _, entry := range entries {
 		entry.IsUnknown = true
-		f.addUnknown(f.state.Keys[entry.KeyID], entry.RequestID, entry.Index, f.files.getRowHash(entry.RequestID))
+		f.addUnknown(f.state.Keys[entry.getOwnerID()], entry.RequestID, entry.Index, f.files.getRowHash(entry.RequestID))
 	}
 	f.emitEntries(slices.DeleteFunc(entries, func(entry *KeyEntry) bool { return entry.Time.IsZero() }))
 }
@@ -201,7 +201,7 @@ func (f *keyFollower) countUncomparedAbove(index uint64) (count int) {
 func (f *keyFollower) compareAddedRows() {
 	var contradicted []*KeyEntry
 	f.state.Uncompared = slices.DeleteFunc(f.state.Uncompared, func(entry *KeyEntry) bool {
-		if f.keysByID[entry.KeyID] == nil || !f.files.hasRow(entry.RequestID) {
+		if f.keysByID[entry.getOwnerID()] == nil || !f.files.hasRow(entry.RequestID) {
 			return false
 		}
 		if !f.files.hasPayout(entry.RequestID) {
@@ -270,6 +270,6 @@ func (f *keyFollower) hasPendingEntries() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.hasReadFiles && slices.ContainsFunc(f.state.Pending, func(entry pendingEntry) bool {
-		return f.keysByID[entry.KeyID] != nil && entry.Deadline.After(f.filesReadAt)
+		return f.keysByID[entry.getOwnerID()] != nil && entry.Deadline.After(f.filesReadAt)
 	})
 }

@@ -1,11 +1,9 @@
 package reconcile
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"sort"
-	"sync"
 	"time"
 
 	"github.com/purlane/custody/internal/platform/wait"
@@ -15,8 +13,6 @@ import (
 )
 
 const (
-	// readAhead is the number of entry bundles in flight.
-	readAhead = 64
 	// publicationTimeout bounds the wait for a checkpoint that covers a receipt. The parties
 	// return a receipt before they publish its checkpoint, and a cache delays that further.
 	publicationTimeout      = 15 * time.Second
@@ -122,26 +118,12 @@ func (r *logRange) findTime(ctx context.Context, size uint64, isReached func(tim
 
 // scanEntries calls visit with each verified entry of the range, in order.
 func (r *logRange) scanEntries(ctx context.Context, visit func(index uint64, entry []byte) error) error {
-	var readers sync.WaitGroup
-	defer readers.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var pending []func() ([][]byte, error)
-	for index := r.From; index < r.To; pending = pending[1:] {
-		for next := index/logclient.TileWidth + uint64(len(pending)); len(pending) < readAhead && next*logclient.TileWidth < r.To; next++ {
-			getBundle := sync.OnceValues(func() ([][]byte, error) { return r.tree.FetchBundle(ctx, next) })
-			readers.Go(func() { _, _ = getBundle() })
-			pending = append(pending, getBundle)
-		}
-		entries, err := pending[0]()
-		for offset := int(index % logclient.TileWidth); err == nil && offset < len(entries) && index < r.To; offset++ {
-			if err = visit(index, entries[offset]); err == nil {
-				index++
+	return r.tree.ScanBundles(ctx, r.From, r.To, func(firstIndex uint64, entries [][]byte) error {
+		for offset, entry := range entries {
+			if err := visit(firstIndex+uint64(offset), entry); err != nil {
+				return fmt.Errorf("entry %d: %w", firstIndex+uint64(offset), err)
 			}
 		}
-		if err := cmp.Or(ctx.Err(), err); err != nil {
-			return fmt.Errorf("entry %d: %w", index, err)
-		}
-	}
-	return nil
+		return nil
+	})
 }

@@ -13,8 +13,11 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/platform/process"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/internal/verify/receiptfile"
 	"github.com/purlane/custody/receipt"
@@ -23,7 +26,7 @@ import (
 // Options selects the entries and the receipts to compare.
 type Options struct {
 	Selection
-	// KeyIDs and SubmitterID restrict both sides, unless they are empty.
+	// KeyIDs and SubmitterID restrict both sides, unless they are empty. KeyIDs may have PREFIX*.
 	KeyIDs      []string
 	SubmitterID string
 	// ReceiptPaths are files or pipes, each of which is read once.
@@ -39,25 +42,26 @@ type Options struct {
 	MinSize uint64
 }
 
-// checkNames refuses a key or submitter that the log does not have. It would select
+const maxOpenLookups = 16
+
+// checkNames refuses a key, namespace or submitter that the log does not have. It would select
 // nothing on either side, and the comparison would succeed.
 func (o *Options) checkNames(ctx context.Context, client *logclient.Client, checkpoint receipt.Checkpoint) error {
-	if len(o.KeyIDs) == 0 && o.SubmitterID == "" {
-		return nil
-	}
-	ledger, err := client.FetchLedger(ctx, checkpoint)
-	if err != nil {
-		return fmt.Errorf("read the keys and submitters of the log: %w", err)
-	}
-	if o.SubmitterID != "" && ledger.GetSubmitter(o.SubmitterID) == nil {
-		return fmt.Errorf("submitter %q does not exist", o.SubmitterID)
-	}
-	for _, keyID := range o.KeyIDs {
-		if !ledger.HasKey(keyID) {
-			return fmt.Errorf("key %q does not exist", keyID)
+	if o.SubmitterID != "" {
+		state, err := client.FetchPublicState(ctx, checkpoint)
+		if err != nil {
+			return fmt.Errorf("read the submitters of the log: %w", err)
+		}
+		if !slices.ContainsFunc(state.Listing.Submitters, func(listed governance.ListedSubmitter) bool { return listed.ID == o.SubmitterID }) {
+			return fmt.Errorf("submitter %q does not exist", o.SubmitterID)
 		}
 	}
-	return nil
+	lookups, ctx := errgroup.WithContext(ctx)
+	lookups.SetLimit(maxOpenLookups)
+	for _, name := range o.KeyIDs {
+		lookups.Go(func() error { return client.ProveKeyName(ctx, name) })
+	}
+	return lookups.Wait()
 }
 
 type totalKey struct {
@@ -74,7 +78,7 @@ type runningTotal struct {
 // key and currency.
 type comparison struct {
 	log              *logRange
-	keyIDs           map[string]bool
+	keys             protocol.KeySet
 	submitterID      string
 	findExpected     func(requestID string) ([]byte, error)
 	normalizeMessage func(message []byte) []byte
@@ -105,12 +109,9 @@ func Run(ctx context.Context, client *logclient.Client, options Options, report 
 		return nil, err
 	}
 	c := &comparison{
-		log: log, keyIDs: map[string]bool{}, submitterID: options.SubmitterID, findExpected: options.FindExpected, voids: options.Voids, report: report,
+		log: log, keys: protocol.NewKeySet(options.KeyIDs), submitterID: options.SubmitterID, findExpected: options.FindExpected, voids: options.Voids, report: report,
 		normalizeMessage: options.NormalizeMessage, summary: Summary{HasExpected: options.FindExpected != nil, Totals: []Total{}},
 		hasReceipt: receiptfile.IndexSet{}, totals: map[totalKey]*runningTotal{}, withoutInstruction: map[uint64]*Difference{}, seed: maphash.MakeSeed(),
-	}
-	for _, keyID := range options.KeyIDs {
-		c.keyIDs[keyID] = true
 	}
 	verifier := logclient.NewFollowingVerifier(ctx, client.GetPolicy())
 	for _, path := range options.ReceiptPaths {
@@ -143,7 +144,7 @@ func Run(ctx context.Context, client *logclient.Client, options Options, report 
 }
 
 func (c *comparison) isSelected(keyID, submitterID []byte) bool {
-	return (len(c.keyIDs) == 0 || c.keyIDs[string(keyID)]) && (c.submitterID == "" || c.submitterID == string(submitterID))
+	return (c.keys.IsEmpty() || c.keys.Contains(keyID)) && (c.submitterID == "" || c.submitterID == string(submitterID))
 }
 
 func (c *comparison) readReceipts(ctx context.Context, verifier *receipt.Verifier, path string) error {

@@ -130,6 +130,27 @@ func TestUnknownKeyOrSubmitterIsAnError(t *testing.T) {
 	assert.CheckErrorText(t, err, `submitter "unknown" does not exist`)
 }
 
+func TestNamespaceSelectsExactlyItsKeys(t *testing.T) {
+	f := &fixture{Cluster: logtest.NewCluster(t), t: t}
+	log := f.NewLog()
+	log.AddEntries(f.ListNamespaceEntries(2)...)
+	for _, keyID := range []string{"merchant-1", "merchant-2"} {
+		log.AddDerivedKey(keyID)
+	}
+	for _, keyID := range []string{"merchant-1", "key-0", "key-1", "merchant-2"} {
+		log.AddRequest(keyID, "payout of "+keyID)
+	}
+	f.Serve(protocol.AllParties, log.Publish())
+	output, err := f.runComparison(Options{KeyIDs: []string{"merchant-*", "key-1"}}, "csv", "")
+	if err != nil || strings.Count(output, "payout of ") != 3 || strings.Contains(output, "payout of key-0") {
+		t.Errorf("got error %v and the output %s, expected the payouts of all keys but key-0", err, output)
+	}
+	for name, expected := range map[string]string{"key-*": `namespace "key-*" does not exist`, "merchant-3": `key "merchant-3" does not exist`} {
+		_, err = f.runComparison(Options{KeyIDs: []string{name}}, "table", "")
+		assert.CheckErrorText(t, err, expected)
+	}
+}
+
 func TestDayWithoutMidnightHas23Hours(t *testing.T) {
 	for zone, noon := range map[string]string{"Africa/Cairo": "2040-04-27 12:00:00", "America/Santiago": "2040-09-02 12:00:00"} {
 		day := assert.RequireValue(time.ParseInLocation(time.DateTime, noon, assert.RequireValue(time.LoadLocation(zone))))

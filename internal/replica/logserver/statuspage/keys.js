@@ -1,6 +1,6 @@
 // Describes who may use a key, and within which limits.
 
-import { createElement, createFieldList, createVerdict } from "./common.js";
+import { createElement, createFieldList, createVerdict, formatNumber } from "./common.js";
 
 // summarizeAccess returns the class and the text of the verdict on a key.
 function summarizeAccess({ frozen, limits, submitters }) {
@@ -31,9 +31,19 @@ function describeSubmitter({ revoked, request_id_prefix: prefix, limits, can_pay
   ].filter(Boolean).join(" ");
 }
 
+const renderLimits = (limits) => createFieldList(Object.fromEntries(limits.map((limit) => [limit.currency, describeLimit(limit)])));
+
+export const renderNamespace = (name, { key_count: keyCount, max_keys: maxKeys, frozen, limits }) => [
+  createVerdict(frozen ? "warning" : "success", `This party reports the namespace ${name} as ${frozen ? "frozen" : "not frozen"}`,
+    `It has ${formatNumber(keyCount)} of at most ${formatNumber(maxKeys)} keys. This answer is not verified. A key can have its own freeze and limits, so look it up too.`),
+  createElement("h3", "", "Spending limits of each key"),
+  renderLimits(limits),
+  createElement("p", "", limits.length > 0 ? "A key without its own limits signs only payouts in these currencies." : "The namespace sets no limit."),
+];
+
 export const renderKeyAccess = ({ limits, submitters }) => [
   createElement("h3", "", "Spending limits"),
-  createFieldList(Object.fromEntries(limits.map((limit) => [limit.currency, describeLimit(limit)]))),
+  renderLimits(limits),
   createElement("p", "", limits.length > 0 ? "The key signs only payouts in these currencies." : "The key has no limit of its own."),
   createElement("h3", "", "Submitters"),
   createFieldList(Object.fromEntries(submitters.map((submitter) => [submitter.submitter_id, describeSubmitter(submitter)]))),

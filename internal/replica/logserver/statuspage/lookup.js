@@ -1,11 +1,11 @@
 import { createElement, createFieldList, createVerdict, fetchJSON, fetchPath, formatNumber, getElement } from "./common.js";
-import { renderKeyAccess, renderKeyVerdict } from "./keys.js";
+import { renderKeyAccess, renderKeyVerdict, renderNamespace } from "./keys.js";
 import { renderReceipts } from "./receipts.js";
 import { decodeBase64, encodeHex, readUint64 } from "./verifier.js";
 import { fetchVoids, renderVoid } from "./voids.js";
 
 const maxIDLength = 128;
-const entryTypeNames = { 1: "signing request", 2: "key activation", 3: "genesis", 4: "proposal", 5: "approvals", 6: "cancellation", 7: "end of an epoch", 8: "start of an epoch", 9: "new rules" };
+const entryTypeNames = { 1: "signing request", 2: "key activation", 3: "genesis", 4: "proposal", 5: "approvals", 6: "cancellation", 7: "end of an epoch", 8: "start of an epoch", 9: "new rules", 10: "root key of a namespace" };
 
 function createLookupLink(kind, value) {
   const link = createElement("a", "", value);
@@ -34,7 +34,15 @@ function decodeEntry(entry) {
     fields["Submitter"] = readID();
   } else if (type === 2) {
     fields["Public key"] = encodeHex(readBytes(32));
-    fields["Key ID"] = createLookupLink("key", readID());
+    const keyID = readID();
+    fields["Key ID"] = createLookupLink("key", keyID);
+    if (offset < entry.length) {
+      fields["Namespace"] = createLookupLink("key", `${keyID.slice(0, readBytes(1)[0])}*`);
+      fields["Created by"] = readID();
+    }
+  } else if (type === 10) {
+    fields["Public key"] = encodeHex(readBytes(32));
+    fields["Namespace"] = createLookupLink("key", `${readID()}*`);
   } else {
     fields["Size"] = `${formatNumber(entry.length)} bytes`;
   }
@@ -86,10 +94,14 @@ const lookupByKind = new Map(Object.entries({
     },
   },
   key: {
-    pattern: /^[\w.-]{1,64}$/,
-    rule: "A key ID has at most 64 unaccented letters, digits, dots, hyphens and underscores, such as key-7.",
+    pattern: /^([\w.-]{1,64}|[\w.-]{1,63}\*)$/,
+    rule: "A key ID has at most 64 unaccented letters, digits, dots, hyphens and underscores, such as key-7. A namespace ends with a star, as merchant-* does.",
     notFound: ["This party knows no such key", "Check the spelling and the letter case. A new key appears only after it has been generated."],
     async renderResult(id) {
+      if (id.endsWith("*")) {
+        const { root, ...namespace } = await fetchJSON(getLookupPath("namespace", id.slice(0, -1)));
+        return [...renderNamespace(id, namespace), ...renderProvenEntry("Root key: entry", root)];
+      }
       const [{ activation, head, ...access }, report] = await Promise.all([fetchJSON(getLookupPath("key", id)), fetchJSON("status")]);
       return [
         renderKeyVerdict(id, access, report.contributing && report.can_sign),

@@ -30,6 +30,8 @@ type Log struct {
 	Store *storage.Store
 	// Keys holds the current state of the payout keys, by ID.
 	Keys map[string]logserver.Key
+	// Namespaces is indexed by prefix.
+	Namespaces map[string]Namespace
 
 	cluster *Cluster
 	// pending holds the entries that are not in Store yet. Their attachments are
@@ -46,7 +48,7 @@ func (c *Cluster) NewEmptyLog() *Log {
 		c.t.Fatal(err)
 	}
 	c.t.Cleanup(func() { _ = store.Close() })
-	return &Log{Store: store, Keys: map[string]logserver.Key{}, cluster: c}
+	return &Log{Store: store, Keys: map[string]logserver.Key{}, Namespaces: map[string]Namespace{}, cluster: c}
 }
 
 // ListSetUpEntries returns the entries from the genesis to the activations of KeyIDs.
@@ -111,6 +113,7 @@ func (l *Log) AddEntries(entries ...[]byte) {
 			keyID := string(activation.KeyID)
 			l.Keys[keyID] = logserver.Key{ID: keyID, PublicKey: activation.PublicKey, ActivationIndex: l.GetSize(), HeadIndex: l.GetSize()}
 		}
+		l.recordNamespaceEntry(entry)
 		l.pending = append(l.pending, storage.Entry{Data: entry})
 	}
 }
@@ -184,9 +187,10 @@ type View struct {
 	// EditSummary, unless nil, changes the summary before it is signed.
 	EditSummary func(*governance.Summary)
 	receipt.Checkpoint
-	Note []byte
-	Keys map[string]logserver.Key
-	log  *Log
+	Note       []byte
+	Keys       map[string]logserver.Key
+	Namespaces map[string]Namespace
+	log        *Log
 	// servers holds the server of party i at index i-1.
 	servers [protocol.PartyCount]*logserver.Server
 }
@@ -203,7 +207,7 @@ func (l *Log) Publish() *View { return l.PublishAs(Quorum, time.Now()) }
 // PublishAs is Publish with chosen cosigners and time.
 func (l *Log) PublishAs(cosigners protocol.PartySet, at time.Time) *View {
 	l.storeEntries()
-	view := &View{Checkpoint: receipt.Checkpoint{Origin: l.cluster.Genesis.Origin}, Keys: maps.Clone(l.Keys), log: l}
+	view := &View{Checkpoint: receipt.Checkpoint{Origin: l.cluster.Genesis.Origin}, Keys: maps.Clone(l.Keys), Namespaces: maps.Clone(l.Namespaces), log: l}
 	view.Size, view.Root = l.Store.GetTreeHead()
 	view.Note = l.cluster.SignCheckpoint(view.Size, view.Root, cosigners, at)
 	for _, party := range protocol.AllParties.ListMembers() {
@@ -254,11 +258,28 @@ func (s viewSource) FindKey(id string) (logserver.Key, bool) {
 	return key, found
 }
 
-func (s viewSource) ListKeys(offset, limit int) (keys []logserver.Key) {
-	for _, keyID := range KeyIDs[min(offset, len(KeyIDs)):min(offset+limit, len(KeyIDs))] {
+func (s viewSource) ListKeys(prefix string, offset, limit int) (keys []logserver.Key) {
+	keyIDs := KeyIDs
+	if prefix != "" {
+		keyIDs = s.view.Namespaces[prefix].KeyIDs
+	}
+	for _, keyID := range keyIDs[min(offset, len(keyIDs)):min(offset+limit, len(keyIDs))] {
 		keys = append(keys, s.view.Keys[keyID])
 	}
 	return keys
+}
+
+func (s viewSource) FindNamespace(prefix string) (logserver.Namespace, bool) {
+	namespace, found := s.view.Namespaces[prefix]
+	return logserver.Namespace{RootIndex: namespace.RootIndex, KeyCount: len(namespace.KeyIDs)}, found
+}
+
+func (s viewSource) GetPermissions() governance.Permissions {
+	return s.replayProposals().GetPermissions()
+}
+
+func (s viewSource) SignState(size uint64, stateHash [32]byte) []byte {
+	return governance.SignState(s.view.log.cluster.Secrets(s.party).CosignerKey, s.view.Origin, size, stateHash)
 }
 
 func (viewSource) DescribeKeyAccess(string) governance.KeyAccess { return governance.KeyAccess{} }
@@ -275,8 +296,8 @@ func (s viewSource) SignProposalList(size uint64) cosign.ProposalList {
 	return cosign.SignProposalList(s.view.log.cluster.Secrets(s.party).CosignerKey, s.view.Origin, size, indexes)
 }
 
-// SignSummary replays the view's proposals, and passes over an entry that breaks the rules.
-func (s viewSource) SignSummary(size uint64) governance.Summary {
+// replayProposals passes over an entry that breaks the rules.
+func (s viewSource) replayProposals() *governance.Ledger {
 	var checker governance.Checker
 	for index := range s.view.Size {
 		entry, err := s.view.log.Store.ReadEntry(index)
@@ -284,7 +305,11 @@ func (s viewSource) SignSummary(size uint64) governance.Summary {
 			_ = checker.CheckEntry(entry)
 		}
 	}
-	ledger := checker.GetLedger()
+	return checker.GetLedger()
+}
+
+func (s viewSource) SignSummary(size uint64) governance.Summary {
+	ledger := s.replayProposals()
 	summary := governance.Summary{Epoch: ledger.GetMembership().Epoch, RulesVersion: ledger.GetRulesVersion(), Voids: ledger.ListVoids()}
 	if s.view.EditSummary != nil {
 		s.view.EditSummary(&summary)

@@ -10,6 +10,26 @@ import (
 // NamespacePrefix is that of the namespace of ListNamespaceEntries.
 const NamespacePrefix = "merchant-"
 
+// Namespace is the state of one namespace of a Log.
+type Namespace struct {
+	RootIndex uint64
+	// KeyIDs is in activation order.
+	KeyIDs []string
+}
+
+// recordNamespaceEntry notes entry, the next one, if it is a root or the activation of a derived key.
+func (l *Log) recordNamespaceEntry(entry []byte) {
+	if root, err := receipt.ParseRootEntry(entry); err == nil {
+		l.Namespaces[string(root.Prefix)] = Namespace{RootIndex: l.GetSize()}
+	}
+	activation, _ := receipt.ParseActivationEntry(entry)
+	if derivation, err := activation.ParseDerivation(); err == nil {
+		namespace := l.Namespaces[string(derivation.Prefix)]
+		namespace.KeyIDs = append(namespace.KeyIDs, string(activation.KeyID))
+		l.Namespaces[string(derivation.Prefix)] = namespace
+	}
+}
+
 // ListNamespaceEntries returns the entries that follow the set-up entries if SubmitterID is granted a
 // new namespace with room for maxKeys keys: the proposal, the root's ceremony and, last, the root entry.
 func (c *Cluster) ListNamespaceEntries(maxKeys uint64) [][]byte {

@@ -1,0 +1,69 @@
+package governance
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+)
+
+// PublicState is what readers would otherwise compute from every proposal. Its size depends on
+// the keys and submitters, and not on the number of proposals.
+type PublicState struct {
+	RulesVersion uint8   `json:"rules_version"`
+	Listing      Listing `json:"listing"`
+	Secrets      Secrets `json:"secrets"`
+}
+
+// Revision changes whenever the PublicState of a ledger does.
+type Revision struct {
+	proposalCount, rootCount int
+	epoch                    uint32
+	rulesVersion             uint8
+}
+
+// Permissions is the result of the proposals at one moment. It is immutable, so reading it delays no block.
+type Permissions struct {
+	Revision Revision
+	// ledger has no active keys.
+	ledger *Ledger
+}
+
+// GetPermissions copies nothing, because each change replaces what it changes.
+func (l *Ledger) GetPermissions() Permissions {
+	revision := Revision{proposalCount: len(l.applied), epoch: l.membership.Epoch, rulesVersion: l.rulesVersion}
+	for _, namespace := range l.namespaces.IterateAll() {
+		if namespace.Root != nil {
+			revision.rootCount++
+		}
+	}
+	return Permissions{revision, &Ledger{membership: l.membership, permissions: l.permissions, rulesVersion: l.rulesVersion}}
+}
+
+// BuildState takes time in proportion to the keys times the submitters.
+func (p Permissions) BuildState() *PublicState {
+	return &PublicState{p.ledger.GetRulesVersion(), p.ledger.BuildListing(), p.ledger.ListSecrets()}
+}
+
+// Statement is one party's PublicState. It results from all entries below some size, and may result
+// from later ones too. It is the JSON of GET /proposals/<size>?view=state.
+type Statement struct {
+	State json.RawMessage `json:"state"`
+	// Signature is made with the party's cosigner key.
+	Signature []byte `json:"signature"`
+}
+
+// SignState returns the signature of a Statement for the tree of the given size, given the SHA-256 of its State.
+func SignState(cosignerKey ed25519.PrivateKey, origin string, size uint64, stateHash [sha256.Size]byte) []byte {
+	return ed25519.Sign(cosignerKey, buildStateInput(origin, size, stateHash))
+}
+
+// IsSignedBy reports whether the holder of cosignerKey signed the statement for this tree size.
+func (s *Statement) IsSignedBy(cosignerKey ed25519.PublicKey, origin string, size uint64) bool {
+	return ed25519.Verify(cosignerKey, buildStateInput(origin, size, sha256.Sum256(s.State)), s.Signature)
+}
+
+// buildStateInput differs from the other inputs of the cosigner key in its first line.
+func buildStateInput(origin string, size uint64, stateHash [sha256.Size]byte) []byte {
+	return fmt.Appendf(nil, "custody/state/v1\n%s\n%d\n%x\n", origin, size, stateHash)
+}

@@ -1,0 +1,128 @@
+package logclient
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/purlane/custody/internal/crypto/derive"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
+)
+
+// readAheadPages is the number of pages of a namespace's keys that are in flight.
+const readAheadPages = 8
+
+// Namespace is a namespace whose root entry is verified.
+type Namespace struct {
+	Prefix string
+	Root   ProvenEntry
+}
+
+// FetchNamespace proves that the log has a namespace with exactly this prefix. Every key whose ID
+// starts with it then belongs to that namespace. An error does not show that there is none.
+func (c *Client) FetchNamespace(ctx context.Context, prefix string) (*Namespace, error) {
+	namespace, err := fetchFromAny(ctx, c, Sources{}, func(ctx context.Context, source *party) (*Namespace, error) {
+		body, err := c.fetchPath(ctx, source, "/lookup/namespace/"+escapeID(prefix), maxLookupResponseSize)
+		if err != nil {
+			return nil, err
+		}
+		namespace := new(Namespace)
+		if err := json.Unmarshal(body, namespace); err != nil {
+			return nil, markInvalid(err)
+		}
+		if root, err := receipt.ParseRootEntry(namespace.Root.Entry); err != nil || string(root.Prefix) != prefix {
+			return nil, fmt.Errorf("%w: the entry is not the root of the prefix %q", ErrInvalid, prefix)
+		}
+		namespace.Prefix = prefix
+		return namespace, c.verifyEntry(&namespace.Root)
+	})
+	return namespace, describeLookupError("namespace", prefix+protocol.NamespaceSuffix, err)
+}
+
+// ProveKeyName returns nil if a party proves that the log has the key, or the namespace PREFIX*.
+func (c *Client) ProveKeyName(ctx context.Context, name string) error {
+	if err := protocol.ValidateKeyName(name); err != nil {
+		return err
+	}
+	if prefix, isNamespace := protocol.CutNamespace(name); isNamespace {
+		_, err := c.FetchNamespace(ctx, prefix)
+		return err
+	}
+	_, err := c.FetchKeyProof(ctx, name)
+	return describeLookupError("key", name, err)
+}
+
+func describeLookupError(kind, name string, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, ErrNotFound):
+		return fmt.Errorf("%s %q does not exist at the parties that answered: %w", kind, name, ErrNotFound)
+	}
+	return fmt.Errorf("look up %s %q: %w", kind, name, err)
+}
+
+// keyPage is the JSON of GET /derived-keys/<size>/<prefix>.
+type keyPage struct{ Keys []ListedKey }
+
+// VisitDerivedKeyIDs calls visit with each page of the keys of the namespace with prefix that are active
+// below size, in activation order and without their public keys. Each page is what at least three parties
+// say, of which one is honest. Its memory does not grow with the number of keys.
+func (c *Client) VisitDerivedKeyIDs(ctx context.Context, size uint64, prefix string, visit func([]ListedKey) error) error {
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var pending []func() ([]ListedKey, error)
+	// The window grows with each full page, so a short list costs one request to each party.
+	for pageCount := 0; ; pageCount, pending = pageCount+1, pending[1:] {
+		for len(pending) <= min(pageCount, readAheadPages-1) {
+			path := fmt.Sprintf("/derived-keys/%d/%s?offset=%d", size, escapeID(prefix), (pageCount+len(pending))*keysPerPage)
+			getPage := sync.OnceValues(func() ([]ListedKey, error) { return c.fetchAgreedKeyPage(ctx, path) })
+			readers.Go(func() { _, _ = getPage() })
+			pending = append(pending, getPage)
+		}
+		page, err := pending[0]()
+		if err == nil {
+			err = visit(page)
+		}
+		if err != nil || len(page) < keysPerPage {
+			return err
+		}
+	}
+}
+
+func (c *Client) fetchAgreedKeyPage(ctx context.Context, path string) ([]ListedKey, error) {
+	answers := fetchFromAll(ctx, c, func(ctx context.Context, source *party) ([]ListedKey, error) {
+		page, err := fetchWhenPublished[keyPage](ctx, c, source, path)
+		return page.Keys, err
+	})
+	return selectList(c.policy, "key", answers, isSameKey)
+}
+
+// VisitDerivedKeys is VisitDerivedKeyIDs with the public keys, which it derives from the proven root.
+func (c *Client) VisitDerivedKeys(ctx context.Context, size uint64, namespace *Namespace, visit func([]ListedKey) error) error {
+	genesis, err := c.fetchGenesis(ctx)
+	if err != nil {
+		return err
+	}
+	entry, _ := receipt.ParseRootEntry(namespace.Root.Entry) // FetchNamespace has parsed it.
+	root, err := derive.NewRoot(genesis.ClusterID(), entry.PublicKey)
+	if err != nil {
+		return err
+	}
+	return c.VisitDerivedKeyIDs(ctx, size, namespace.Prefix, func(page []ListedKey) error {
+		keys := make([]derive.Key, len(page))
+		for i := range page {
+			keys[i] = derive.Key{Root: root, ID: []byte(page[i].KeyID)}
+		}
+		derive.ComputeKeys(keys)
+		for i := range page {
+			page[i].PublicKey = keys[i].PublicKey[:]
+		}
+		return visit(page)
+	})
+}

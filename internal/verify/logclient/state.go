@@ -1,0 +1,42 @@
+package logclient
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
+)
+
+// FetchPublicState returns the result of all proposals under checkpoint, and possibly of later ones.
+// It costs one request to each party. Three parties have signed the result, of which one is honest.
+//
+// If no three agree, as parties of an earlier version cannot, it verifies every proposal instead.
+func (c *Client) FetchPublicState(ctx context.Context, checkpoint receipt.Checkpoint) (*governance.PublicState, error) {
+	answers := fetchFromAll(ctx, c, func(ctx context.Context, source *party) ([]json.RawMessage, error) {
+		statement, err := fetchWhenPublished[governance.Statement](ctx, c, source, fmt.Sprintf("/proposals/%d?view=state", checkpoint.Size))
+		if err == nil && !statement.IsSignedBy(c.policy.Witnesses[source.witness].Key.PublicKey, c.policy.Log.Name, checkpoint.Size) {
+			err = fmt.Errorf("%w: the state of size %d lacks the party's signature", ErrInvalid, checkpoint.Size)
+		}
+		return []json.RawMessage{statement.State}, err
+	})
+	agreed, err := selectList(c.policy, "state", answers, slices.Equal)
+	if err != nil {
+		ledger, err := c.FetchLedger(ctx, checkpoint)
+		if err != nil {
+			return nil, err
+		}
+		return ledger.GetPermissions().BuildState(), nil
+	}
+	state := new(governance.PublicState)
+	if err := json.Unmarshal(agreed[0], state); err != nil {
+		return nil, err
+	}
+	if state.RulesVersion > protocol.MaxBlockVersion {
+		return nil, fmt.Errorf("the log has %w", &protocol.UnknownRulesError{BlockVersion: state.RulesVersion})
+	}
+	return state, nil
+}
