@@ -59,12 +59,21 @@ func TestDataPathDoesNotAllocate(t *testing.T) {
 func FuzzParseEntry(f *testing.F) {
 	f.Add(sampleRequest.Append(nil))
 	f.Add(sampleActivation.Append(nil))
+	f.Add((&receipt.RootEntry{Prefix: []byte("m-")}).Append(nil))
+	f.Add((&receipt.ActivationEntry{KeyID: []byte("m-1"), Extension: []byte("\x02\x01s")}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if request, err := receipt.ParseRequestEntry(data); err == nil && !bytes.Equal(request.Append(nil), data) {
 			t.Fatalf("request %x does not round-trip", data)
 		}
 		if activation, err := receipt.ParseActivationEntry(data); err == nil && !bytes.Equal(activation.Append(nil), data) {
 			t.Fatalf("activation %x does not round-trip", data)
+		}
+		activation, _ := receipt.ParseActivationEntry(data)
+		if derivation, err := activation.ParseDerivation(); err == nil && !bytes.Equal(derivation.Append(nil), activation.Extension) {
+			t.Fatalf("derivation of %x does not round-trip", data)
+		}
+		if root, err := receipt.ParseRootEntry(data); err == nil && !bytes.Equal(root.Append(nil), data) {
+			t.Fatalf("root %x does not round-trip", data)
 		}
 	})
 }

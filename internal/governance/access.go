@@ -29,13 +29,13 @@ type GrantedSubmitter struct {
 
 // DescribeKeyAccess returns the KeyAccess of an active key.
 func (l *Ledger) DescribeKeyAccess(number keytable.Number) KeyAccess {
-	isFrozen, limits := l.mergeStatuses(l.locateKey(number))
-	access := KeyAccess{Frozen: isFrozen, Limits: limits.listBounds(), Submitters: []GrantedSubmitter{}}
+	isFrozen, rules := l.mergeStatuses(l.locateKey(number))
+	access := KeyAccess{Frozen: isFrozen, Limits: rules.limits.listBounds(), Submitters: []GrantedSubmitter{}}
 	for id, submitter := range l.submitters {
 		if l.isGranted(submitter, number) {
 			access.Submitters = append(access.Submitters, GrantedSubmitter{
 				ID: id, Revoked: submitter.Revoked, Prefix: submitter.prefix, Limits: submitter.limits.listBounds(),
-				CanPay: !isFrozen && !submitter.Revoked && permitCommonPayout(limits, submitter.limits),
+				CanPay: !isFrozen && !submitter.Revoked && permitCommonPayout(rules.limits, submitter.limits),
 			})
 		}
 	}

@@ -107,22 +107,22 @@ func (l *Ledger) locateKey(number keytable.Number) (own, parent int) {
 	return noOrdinal, parent
 }
 
-// mergeStatuses returns the freeze and the limits that result from the statuses of one key.
-func (p *permissions) mergeStatuses(own, parent int) (isFrozen bool, limits limitSet) {
+// mergeStatuses returns the freeze and the rules that result from the statuses of one key.
+func (p *permissions) mergeStatuses(own, parent int) (isFrozen bool, rules spendingRules) {
 	if own != noOrdinal {
-		isFrozen, limits = p.keys[own].isFrozen, p.keys[own].limits
+		isFrozen, rules = p.keys[own].isFrozen, p.keys[own].spendingRules
 	}
 	if parent != noOrdinal {
 		isFrozen = isFrozen || p.keys[parent].isFrozen
-		if len(limits) == 0 {
-			limits = p.keys[parent].limits
+		if len(rules.limits) == 0 {
+			rules = p.keys[parent].spendingRules
 		}
 	}
-	return isFrozen, limits
+	return isFrozen, rules
 }
 
-// findRestrictions returns the freeze and the limits that apply to the named key or namespace, which need not exist.
-func (p *permissions) findRestrictions(name string) (isFrozen bool, limits limitSet) {
+// findRestrictions returns the freeze and the rules that apply to the named key or namespace, which need not exist.
+func (p *permissions) findRestrictions(name string) (isFrozen bool, rules spendingRules) {
 	own, exists := p.keyOrdinals[name]
 	if !exists {
 		own = noOrdinal
@@ -135,8 +135,8 @@ func (p *permissions) findRestrictions(name string) (isFrozen bool, limits limit
 
 // getLimits returns the limits that apply to an active key.
 func (l *Ledger) getLimits(number keytable.Number) limitSet {
-	_, limits := l.mergeStatuses(l.locateKey(number))
-	return limits
+	_, rules := l.mergeStatuses(l.locateKey(number))
+	return rules.limits
 }
 
 // IsFrozen reports whether an active key refuses new requests.

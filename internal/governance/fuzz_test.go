@@ -29,6 +29,7 @@ func FuzzParseLedger(f *testing.F) {
 
 func FuzzParseProposalPEM(f *testing.F) {
 	f.Add(proposeAt(startTime, FreezeKeys([]string{"a"})).MarshalPEM())
+	f.Add(proposeAt(startTime, CreateNamespace("m-", 9), GrantKeys("s", merchants)).MarshalPEM())
 	f.Fuzz(func(t *testing.T, text []byte) {
 		proposal, err := ParseProposalPEM(text)
 		if err != nil {
@@ -36,6 +37,27 @@ func FuzzParseProposalPEM(f *testing.F) {
 		}
 		if again, err := ParseProposalPEM(proposal.MarshalPEM()); err != nil || again.Digest != proposal.Digest {
 			t.Fatalf("proposal %x does not survive encoding: %v", proposal.Bytes, err)
+		}
+	})
+}
+
+func FuzzReadNamespaces(f *testing.F) {
+	marshalNamespaces := func(ledger *Ledger) []byte {
+		var builder cryptobyte.Builder
+		ledger.MarshalNamespaces(&builder)
+		return builder.BytesOrPanic()
+	}
+	ledger := newNamespaceLedger(f)
+	applyAt(f, ledger, startTime, CreateNamespace("n-", 1), FreezeKeys(firstMerchant))
+	f.Add(marshalNamespaces(ledger))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		parsed, input := restoreLedger(ledger), cryptobyte.String(data)
+		if !parsed.ReadNamespaces(&input) {
+			return
+		}
+		restored, expected := restoreLedger(ledger), marshalNamespaces(parsed)
+		if input = expected; !restored.ReadNamespaces(&input) || !bytes.Equal(marshalNamespaces(restored), expected) {
+			t.Fatalf("namespaces %x do not survive encoding", expected)
 		}
 	})
 }

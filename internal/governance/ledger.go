@@ -49,9 +49,8 @@ type Submitter struct {
 	lastWithdrawalMS uint64
 	prefix           string // of every new request ID
 	prefixSinceMS    uint64
-	limits           limitSet
-	limitsRevision   uint64 // as in keyStatus
-	void             *Void  // or nil
+	spendingRules
+	void *Void // or nil
 	// hasAllKeys replaces grants. Only the stand-in of NewPayoutCheck has it.
 	hasAllKeys bool
 }
@@ -61,10 +60,7 @@ type Submitter struct {
 type keyStatus struct {
 	isFrozen     bool
 	lastFreezeMS uint64
-	limits       limitSet
-	// limitsRevision identifies the last change of limits, in any currency, that was
-	// not only a widening. It is 0 before block version 4.
-	limitsRevision uint64
+	spendingRules
 }
 
 // permissions is the part of a Ledger that operations change.

@@ -24,7 +24,7 @@ func approveAt(created time.Time, operations ...Operation) *ApprovedProposal {
 	return assert.RequireValue(VerifyApprovals(cluster.Genesis, proposal.Bytes, collectApprovals(proposal, proposal.GetQuorum())))
 }
 
-func applyAt(t *testing.T, ledger *Ledger, now time.Time, operations ...Operation) {
+func applyAt(t testing.TB, ledger *Ledger, now time.Time, operations ...Operation) {
 	t.Helper()
 	if err := ledger.Apply(uint64(now.UnixMilli()), approveAt(now, operations...)); err != nil {
 		t.Fatal(err)

@@ -62,6 +62,15 @@ type activeLimit struct {
 // empty set permits every message.
 type limitSet []activeLimit
 
+// spendingRules is everything that bounds the amounts of one owner: a submitter, a key or a
+// namespace. changeRules is the only code that changes it, and mergeStatuses selects that of a key.
+type spendingRules struct {
+	limits limitSet
+	// limitsRevision identifies the last change of limits, in any currency, that was
+	// not only a widening. It is 0 before block version 4.
+	limitsRevision uint64
+}
+
 func (s limitSet) findLimit(currency receipt.Currency) *activeLimit {
 	if index := slices.IndexFunc(s, func(limit activeLimit) bool { return limit.Currency == currency }); index >= 0 {
 		return &s[index]

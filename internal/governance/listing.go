@@ -70,8 +70,8 @@ func (l *Ledger) BuildListing() Listing {
 	}
 	groupIndexes := map[string]int{}
 	for _, name := range l.keyIDs {
-		isFrozen, activeLimits := l.findRestrictions(name)
-		limits := activeLimits.listBounds()
+		isFrozen, rules := l.findRestrictions(name)
+		limits := rules.limits.listBounds()
 		description := fmt.Sprint(limits, isFrozen)
 		if _, exists := groupIndexes[description]; !exists {
 			groupIndexes[description] = len(listing.KeyGroups)

@@ -20,7 +20,7 @@ var (
 )
 
 // newNamespaceLedger is setUp with the submitter t, and the namespace m- with merchantIDs, which s is granted.
-func newNamespaceLedger(t *testing.T) *Ledger {
+func newNamespaceLedger(t testing.TB) *Ledger {
 	ledger := NewLedger(cluster.Genesis)
 	assert.RequireNoError(t, ledger.StartRules(protocol.BlockVersion5))
 	applyAt(t, ledger, startTime, append(slices.Clone(setUp), AddSubmitter("t", derivePublicKey("t")), CreateNamespace("m-", 9), GrantKeys("s", merchants))...)

@@ -22,10 +22,11 @@ func (t *transaction) recordWidening(subject string, sinceMS uint64) error {
 	return nil
 }
 
-// changeLimits applies a KindSetLimits or KindRemoveLimits operation to limits.
-// It judges widening against original, the limits that applied before the proposal, so that
+// changeRules applies an operation of a kind with an owner to the rules of that owner.
+// It judges widening against originalRules, which applied before the proposal, so that
 // one proposal can give an unlimited owner several currencies.
-func (t *transaction) changeLimits(owner string, limits *limitSet, revision *uint64, original limitSet, operation *Operation) error {
+func (t *transaction) changeRules(owner string, rules *spendingRules, originalRules spendingRules, operation *Operation) error {
+	limits, original := &rules.limits, originalRules.limits
 	if operation.Kind == KindRemoveLimits {
 		*limits = nil
 		return t.recordWidening("the limits of "+owner, original.getLastChangeMS())
@@ -46,7 +47,7 @@ func (t *transaction) changeLimits(owner string, limits *limitSet, revision *uin
 	}
 	widens := len(original) > 0 && limit.isWiderThan(previous.Limit)
 	if t.rulesVersion >= protocol.BlockVersion4 && (!widens || previous.isWiderThan(limit)) {
-		*revision = t.getNextRevision(*revision)
+		rules.limitsRevision = t.getNextRevision(rules.limitsRevision)
 	}
 	if widens {
 		return t.recordWidening(fmt.Sprintf("the %s limit of %s", limit.Currency, owner), previous.sinceMS)
@@ -54,7 +55,7 @@ func (t *transaction) changeLimits(owner string, limits *limitSet, revision *uin
 	return nil
 }
 
-func (t *transaction) changeKeyLimits(operation *Operation) error {
+func (t *transaction) changeKeyRules(operation *Operation) error {
 	return t.forEachKey(operation.keyIDs, func(ordinal int) error {
 		name, key := t.keyIDs[ordinal], &t.keys[ordinal]
 		// A derived key's first limit ends all of its default ones, which can narrow even if that limit widens.
@@ -62,7 +63,7 @@ func (t *transaction) changeKeyLimits(operation *Operation) error {
 			key.limitsRevision = t.getNextRevision(key.limitsRevision)
 		}
 		_, original := t.original.findRestrictions(name)
-		return t.changeLimits("key "+name, &key.limits, &key.limitsRevision, original, operation)
+		return t.changeRules("key "+name, &key.spendingRules, original, operation)
 	})
 }
 

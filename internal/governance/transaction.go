@@ -38,12 +38,10 @@ func (t *transaction) applyOperation(operation *Operation) error {
 		return t.setPendingMembership(operation)
 	case KindPrecondition, KindActivateRules:
 		return nil
-	case KindSetLimits, KindRemoveLimits:
-		if operation.SubmitterID == "" {
-			return t.changeKeyLimits(operation)
-		}
-		fallthrough
 	default:
+		if kindSpecs[operation.Kind].hasOwner && operation.SubmitterID == "" {
+			return t.changeKeyRules(operation)
+		}
 		return t.changeSubmitter(operation)
 	}
 }
@@ -149,7 +147,7 @@ func (t *transaction) changeSubmitter(operation *Operation) error {
 	case operation.Kind == KindSetPrefix:
 		return t.setPrefix(submitter, original, operation)
 	default:
-		return t.changeLimits("submitter "+operation.SubmitterID, &submitter.limits, &submitter.limitsRevision, original.limits, operation)
+		return t.changeRules("submitter "+operation.SubmitterID, &submitter.spendingRules, original.spendingRules, operation)
 	}
 }
 

@@ -2,6 +2,8 @@ package state_test
 
 import (
 	"bytes"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -132,6 +134,7 @@ func TestOwnLimitKeepsTheSpendingUnderTheDefault(t *testing.T) {
 	checkOutcome(t, n.submitRequests(newPayout("1", "m-1", "8.00 EUR"), newPayout("2", "m-1", "2.01 EUR"), newPayout("2", "m-2", "10.00 EUR"), request{"3", "m-1", "m"}),
 		base, "0 limit_exceeded 1 limit_exceeded")
 	n.applyOperations(governance.SetLimits("", []string{"m-1"}, newEuroLimit(governance.Unlimited, 900)))
+	n.restoreFromSnapshot()
 	base = n.store.GetSize()
 	checkOutcome(t, n.submitRequests(newPayout("3", "m-1", "1.01 EUR"), newPayout("3", "m-1", "1.00 EUR")), base, "limit_exceeded 0")
 	n.applyOperations(governance.RemoveLimits("", []string{"m-1"}))
@@ -167,8 +170,10 @@ func TestRefreshResharesTheRootAndNoDerivedKey(t *testing.T) {
 	n.createKeys("m-1", "m-2")
 	before, firstIndex := *n.ListNamespaces()[0].Root, n.store.GetSize()
 	next := n.proposeRefresh()
+	n.restoreFromSnapshot()
 	n.runSigners(slices.Concat(old, next))
 	assert.RequireNoError(t, n.auditEpochs(func(uint64) bool { return false }))
+	n.restoreFromSnapshot()
 	root := n.ListNamespaces()[0].Root
 	if n.getEpoch() != 1 || root.PublicKey != before.PublicKey || bytes.Equal(root.Commitments, before.Commitments) {
 		t.Fatalf("epoch %d has the root %x, expected epoch 1 and new commitments of %x", n.getEpoch(), root.PublicKey, before.PublicKey)
@@ -192,4 +197,46 @@ func TestRefreshResharesTheRootAndNoDerivedKey(t *testing.T) {
 	base := n.store.GetSize()
 	checkOutcome(t, n.createKeys("m-3"), base, "0")
 	n.checkDerivation(base, "m-3")
+}
+
+func TestDerivedKeysDependOnBlocksAlone(t *testing.T) {
+	detailCounts := map[string]int{}
+	for seed := range uint64(3) {
+		w := &workload{node: newReadyNode(t), random: rand.New(rand.NewPCG(seed, 45))}
+		drawKeyID := func() string { return fmt.Sprint(w.drawName("m-", "m-", "n-"), w.random.IntN(12)) }
+		drawOperation := func() governance.Operation {
+			names := []string{w.drawName("m-*", "n-*", drawKeyID(), drawKeyID())}
+			operations := []governance.Operation{
+				governance.FreezeKeys(names), governance.UnfreezeKeys(names), governance.UnfreezeKeys(names), governance.RemoveLimits("", names),
+				governance.WithdrawKeys("backend", names), governance.GrantKeys("backend", names), governance.GrantKeys("backend", names),
+				governance.SetLimits("", names, newEuroLimit(200, w.random.Uint64N(600))),
+			}
+			return operations[w.random.IntN(len(operations))]
+		}
+		for blockNumber := range 90 {
+			switch blockNumber {
+			case 3, 30:
+				creation := governance.CreateNamespace(map[int]string{3: "n-", 30: "m-"}[blockNumber], 8)
+				w.applyOperations(creation, governance.GrantKeys("backend", creation.KeyPatterns))
+			case 8, 35:
+				w.runCeremonies(protocol.AllParties)
+			}
+			payouts := make([]request, 4)
+			for i := range payouts {
+				payouts[i] = newPayout(fmt.Sprint(blockNumber, "-", i), drawKeyID(), "1.00 EUR")
+			}
+			w.applyEnvelopes(w.signCreation(drawKeyID(), drawKeyID()), w.signRequests("backend", backendKey, payouts...),
+				w.wrapProposal(w.createProposal(drawOperation()), 4+w.random.IntN(4)))
+		}
+		w.auditLog()
+		compareReplays(t, w.history, w.random, detailCounts)
+	}
+	for _, detail := range []string{
+		governance.ErrFrozen.Error(), governance.ErrNotGranted.Error(), governance.ErrOutsideNamespaces.Error(),
+		governance.ErrNamespaceFrozen.Error(), governance.ErrRootPending.Error(), governance.ErrNamespaceFull.Error() + " of 8",
+	} {
+		if detailCounts[detail] == 0 {
+			t.Errorf("workload never caused the refusal %q", detail)
+		}
+	}
 }
