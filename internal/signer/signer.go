@@ -219,11 +219,11 @@ func receiveCommands(conn *transport.Conn, scheduler *scheduler) error {
 		if err != nil {
 			return err
 		}
-		var command wire.SignerCommand
-		if err := transport.Unmarshal(frame, &command); err != nil {
+		command, err := decodeCommand(frame)
+		if err != nil {
 			return fmt.Errorf("decode command: %w", err)
 		}
-		if err := scheduler.handleCommand(&command, len(frame)); err != nil {
+		if err := scheduler.handleCommand(command, len(frame)); err != nil {
 			return err
 		}
 	}

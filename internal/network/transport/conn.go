@@ -97,7 +97,7 @@ type Conn struct {
 	// socketBudget, unless nil, is charged for stripes.
 	socketBudget *SocketBudget
 	// The frames in urgentQueue are sent before those in queue. queuedBytes counts both.
-	queue, urgentQueue [][]byte
+	queue, urgentQueue []frameBuffer
 	queuedBytes        int
 	// urgentBytes is the size of the urgent frames since the last takeFrames.
 	urgentBytes int
@@ -169,28 +169,35 @@ func (c *Conn) IsCongested() bool { return c.isCongested.Load() }
 
 // Marshal encodes message as a frame for SendFrame. It panics if a string field
 // is not valid UTF-8, which is the only way for encoding to fail.
-func Marshal(message proto.Message) []byte {
-	frame, err := proto.Marshal(message)
-	if err != nil {
+func Marshal(message proto.Message) []byte { return encodeMessage(message, allocateBuffer).data }
+
+func encodeMessage(message proto.Message, obtainBuffer func(size int) frameBuffer) (frame frameBuffer) {
+	frame = obtainBuffer(proto.Size(message))
+	var err error
+	if frame.data, err = (proto.MarshalOptions{UseCachedSize: true}).MarshalAppend(frame.data[:0], message); err != nil {
 		panic(fmt.Sprintf("transport: marshal %T: %v", message, err))
 	}
 	return frame
 }
 
-// Send encodes message and passes it to SendFrame.
-func (c *Conn) Send(message proto.Message) { c.SendFrame(Marshal(message)) }
+// Send is SendFrame for the encoding of message.
+func (c *Conn) Send(message proto.Message) {
+	c.enqueueFrame(&c.queue, encodeMessage(message, borrowBuffer))
+}
 
 // SendFrame queues frame without blocking; the caller must not modify it
 // afterwards. A full queue or an oversized frame ends the connection, which the
 // receiving goroutine observes.
-func (c *Conn) SendFrame(frame []byte) { c.enqueueFrame(&c.queue, frame) }
+func (c *Conn) SendFrame(frame []byte) { c.enqueueFrame(&c.queue, frameBuffer{data: frame}) }
 
 // SendUrgentFrame is SendFrame, but frame may overtake earlier frames that are not urgent.
-func (c *Conn) SendUrgentFrame(frame []byte) { c.enqueueFrame(&c.urgentQueue, frame) }
+func (c *Conn) SendUrgentFrame(frame []byte) {
+	c.enqueueFrame(&c.urgentQueue, frameBuffer{data: frame})
+}
 
-func (c *Conn) enqueueFrame(queue *[][]byte, frame []byte) {
-	if len(frame) > c.lane.GetMaxFrameSize() {
-		c.cancel(fmt.Errorf("outgoing frame has %d bytes, the limit of %s is %d", len(frame), c.lane, c.lane.GetMaxFrameSize()))
+func (c *Conn) enqueueFrame(queue *[]frameBuffer, frame frameBuffer) {
+	if len(frame.data) > c.lane.GetMaxFrameSize() {
+		c.cancel(fmt.Errorf("outgoing frame has %d bytes, the limit of %s is %d", len(frame.data), c.lane, c.lane.GetMaxFrameSize()))
 		return
 	}
 	if onEnqueue := c.appendFrame(queue, frame); onEnqueue != nil {
@@ -199,40 +206,40 @@ func (c *Conn) enqueueFrame(queue *[][]byte, frame []byte) {
 }
 
 // appendFrame returns Limits.OnEnqueue if it has queued frame.
-func (c *Conn) appendFrame(queue *[][]byte, frame []byte) (onEnqueue func()) {
+func (c *Conn) appendFrame(queue *[]frameBuffer, frame frameBuffer) (onEnqueue func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.ctx.Err() != nil {
 		return nil
 	}
-	if c.queuedBytes+getQueueCost(frame) > c.limits.MaxQueuedBytes {
+	if c.queuedBytes+getQueueCost(frame.data) > c.limits.MaxQueuedBytes {
 		c.queue, c.urgentQueue = nil, nil
 		c.cancel(ErrQueueFull)
 		return nil
 	}
 	if queue == &c.urgentQueue {
-		if c.urgentBytes += len(frame); c.urgentBytes > maxOvertakingBytes {
+		if c.urgentBytes += len(frame.data); c.urgentBytes > maxOvertakingBytes {
 			c.urgentQueue = append(c.urgentQueue, c.queue...)
 			c.queue = removeFrames(c.queue, len(c.queue))
 		}
 	}
 	*queue = append(*queue, frame)
-	c.queuedBytes += getQueueCost(frame)
+	c.queuedBytes += getQueueCost(frame.data)
 	wait.SendSignal(c.enqueued)
 	return c.limits.OnEnqueue
 }
 
 // takeFrames appends the urgent frames to frames, and then others up to dequeueBytes or their share.
 // They remain part of queuedBytes, with cost.
-func (c *Conn) takeFrames(frames [][]byte) (taken [][]byte, cost int, marker uint32) {
+func (c *Conn) takeFrames(frames []frameBuffer) (taken []frameBuffer, cost int, marker uint32) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, frame := range c.urgentQueue {
-		cost += getQueueCost(frame)
+		cost += getQueueCost(frame.data)
 	}
 	count, costLimit := 0, cost+max(dequeueBytes, cost/urgentShareDivisor)
 	for ; count < len(c.queue) && cost < costLimit; count++ {
-		cost += getQueueCost(c.queue[count])
+		cost += getQueueCost(c.queue[count].data)
 	}
 	taken, marker = append(append(frames, c.urgentQueue...), c.queue[:count]...), c.marker
 	c.urgentQueue, c.queue, c.marker = removeFrames(c.urgentQueue, len(c.urgentQueue)), removeFrames(c.queue, count), 0
@@ -241,7 +248,7 @@ func (c *Conn) takeFrames(frames [][]byte) (taken [][]byte, cost int, marker uin
 }
 
 // removeFrames removes the first count frames. An emptied queue keeps its backing array.
-func removeFrames(queue [][]byte, count int) [][]byte {
+func removeFrames(queue []frameBuffer, count int) []frameBuffer {
 	clear(queue[:count])
 	if count == len(queue) {
 		return queue[:0]
@@ -249,8 +256,8 @@ func removeFrames(queue [][]byte, count int) [][]byte {
 	return queue[count:]
 }
 
-// getQueueCost includes the slice header, so that empty frames are bounded too.
-func getQueueCost(frame []byte) int { return len(frame) + 24 }
+// getQueueCost includes the element of the queue, so that empty frames are bounded too.
+func getQueueCost(frame []byte) int { return len(frame) + 32 }
 
 // SendWait encodes message and passes it to SendFrameWait.
 func (c *Conn) SendWait(message proto.Message) error { return c.SendFrameWait(Marshal(message)) }
@@ -282,22 +289,27 @@ func (c *Conn) sendMarker(marker uint32) {
 // ReceiveFrame returns the next frame, which the caller owns. Any error ends
 // the connection.
 func (c *Conn) ReceiveFrame() ([]byte, error) {
+	frame, err := c.receiveFrame(allocateBuffer)
+	return frame.data, err
+}
+
+func (c *Conn) receiveFrame(obtainBuffer func(size int) frameBuffer) (frameBuffer, error) {
 	c.allowStripes()
 	c.isReceiving.Store(true)
 	defer c.isReceiving.Store(false)
-	frame, err := c.readFrame()
+	frame, err := c.readFrame(obtainBuffer)
 	if err != nil {
 		c.cancel(err)
-		return nil, context.Cause(c.ctx)
+		return frameBuffer{}, context.Cause(c.ctx)
 	}
 	return frame, nil
 }
 
-func (c *Conn) readFrame() ([]byte, error) {
+func (c *Conn) readFrame(obtainBuffer func(size int) frameBuffer) (frameBuffer, error) {
 	var prefix [prefixSize]byte
 	for {
 		if _, err := io.ReadFull(&c.reader, prefix[:]); err != nil {
-			return nil, err
+			return frameBuffer{}, err
 		}
 		switch length := binary.BigEndian.Uint32(prefix[:]); length {
 		case keepaliveMarker:
@@ -306,13 +318,13 @@ func (c *Conn) readFrame() ([]byte, error) {
 		default:
 			limits := c.getLimits()
 			if int64(length) > int64(limits.MaxFrameSize) {
-				return nil, fmt.Errorf("incoming frame has %d bytes, the limit of this %s connection is %d", length, c.lane, limits.MaxFrameSize)
+				return frameBuffer{}, fmt.Errorf("incoming frame has %d bytes, the limit of this %s connection is %d", length, c.lane, limits.MaxFrameSize)
 			}
 			if limits.OnFrameHeader != nil {
 				limits.OnFrameHeader(int(length))
 			}
-			frame := make([]byte, length)
-			_, err := io.ReadFull(&c.reader, frame)
+			frame := obtainBuffer(int(length))
+			_, err := io.ReadFull(&c.reader, frame.data)
 			return frame, err
 		}
 	}
@@ -320,11 +332,12 @@ func (c *Conn) readFrame() ([]byte, error) {
 
 // Receive decodes the next frame into message. Any error ends the connection.
 func (c *Conn) Receive(message proto.Message) error {
-	frame, err := c.ReceiveFrame()
+	frame, err := c.receiveFrame(borrowBuffer)
 	if err != nil {
 		return err
 	}
-	if err := Unmarshal(frame, message); err != nil {
+	defer frame.releaseBuffer() // Unmarshal copies what message retains.
+	if err := Unmarshal(frame.data, message); err != nil {
 		err = fmt.Errorf("decode %T: %w", message, err)
 		c.cancel(err)
 		return err

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -21,10 +22,54 @@ const (
 // Unmarshal decodes a frame from a peer. It drops unknown fields, which the
 // receiver's own limits would not count.
 func Unmarshal(frame []byte, message proto.Message) error {
+	proto.Reset(message)
+	return mergeFields(frame, message)
+}
+
+// UnmarshalWithList is Unmarshal for a message with a long repeated bytes field, which it does not copy. The
+// field has the given number, and list is its address. Up to maxCount consecutive elements alias frame.
+func UnmarshalWithList(frame []byte, message proto.Message, number protowire.Number, list *[][]byte, maxCount int) error {
+	rest := frame
+	for len(rest) > 0 {
+		found, _, size := protowire.ConsumeField(rest)
+		if size < 0 || found == number {
+			break
+		}
+		rest = rest[size:]
+	}
+	if err := Unmarshal(frame[:len(frame)-len(rest)], message); err != nil {
+		return err
+	}
+	const typicalElementSize = 128
+	*list = make([][]byte, 0, min(maxCount, len(rest)/typicalElementSize))
+	for len(*list) < maxCount {
+		element, after, found := CutBytesField(rest, number)
+		if !found {
+			break
+		}
+		*list, rest = append(*list, element), after
+	}
+	return mergeFields(rest, message)
+}
+
+// CutBytesField reports whether data starts with a length-delimited field that has the given number.
+func CutBytesField(data []byte, number protowire.Number) (content, rest []byte, found bool) {
+	tag, tagSize := protowire.ConsumeVarint(data)
+	if tagSize < 0 || tag != protowire.EncodeTag(number, protowire.BytesType) {
+		return nil, nil, false
+	}
+	content, size := protowire.ConsumeBytes(data[tagSize:])
+	if size < 0 {
+		return nil, nil, false
+	}
+	return slices.Clip(content), data[tagSize+size:], true
+}
+
+func mergeFields(frame []byte, message proto.Message) error {
 	if len(frame)/minFieldSize*messageOverhead > maxDecodingOverhead && estimateOverhead(frame, message.ProtoReflect().Descriptor()) > maxDecodingOverhead {
 		return fmt.Errorf("message of %d bytes has so many elements that decoding adds more than %d bytes", len(frame), maxDecodingOverhead)
 	}
-	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(frame, message)
+	return proto.UnmarshalOptions{DiscardUnknown: true, Merge: true}.Unmarshal(frame, message)
 }
 
 // estimateOverhead stops above maxDecodingOverhead, and at malformed data, which the

@@ -43,7 +43,7 @@ func TestUrgentFramesOvertakeABacklog(t *testing.T) {
 	}
 	var labels []byte
 	for _, frame := range frames {
-		labels = append(labels, frame[0])
+		labels = append(labels, frame.data[0])
 	}
 	if expected := []byte{0, 3, 4, 1, 2}; !slices.Equal(labels, expected) {
 		t.Errorf("got the frames %v, expected %v", labels, expected)
@@ -59,7 +59,7 @@ func TestStreamOfUrgentFramesLeavesTheOthersAShare(t *testing.T) {
 	}
 	for range 2 {
 		c.SendUrgentFrame(make([]byte, urgentSize))
-		if frames, _, _ := c.takeFrames(nil); len(frames) != 1+otherCount/2 || len(frames[0]) != urgentSize {
+		if frames, _, _ := c.takeFrames(nil); len(frames) != 1+otherCount/2 || len(frames[0].data) != urgentSize {
 			t.Fatalf("took %d frames, expected the urgent one and then %d others", len(frames), otherCount/2)
 		}
 	}
@@ -77,7 +77,7 @@ func TestBacklogOfUrgentFramesOvertakesOnlyUpToALimit(t *testing.T) {
 		frames, _, _ := c.takeFrames(nil)
 		var labels []byte
 		for _, frame := range frames {
-			labels = append(labels, frame[0])
+			labels = append(labels, frame.data[0])
 		}
 		if expected := []byte{1, 2, 0, 3, 4, 5}; !slices.Equal(labels, expected) {
 			t.Fatalf("got the frames %v, expected %v", labels, expected)

@@ -31,8 +31,9 @@ type chunkWriter struct {
 	chargedBytes int
 	flight       flightLimit
 	// The backing arrays of these slices are reused.
-	frames, segments [][]byte
-	prefixes         []byte
+	frames   []frameBuffer
+	segments [][]byte
+	prefixes []byte
 }
 
 func (w *chunkWriter) writeFrames() error {
@@ -124,6 +125,9 @@ func (w *chunkWriter) dequeueFrames() bool {
 	if w.unsentBytes > 0 {
 		return true
 	}
+	for _, frame := range w.frames {
+		frame.releaseBuffer()
+	}
 	clear(w.frames)
 	clear(w.segments)
 	var marker uint32
@@ -133,7 +137,7 @@ func (w *chunkWriter) dequeueFrames() bool {
 		w.appendFrame(marker, nil)
 	}
 	for _, frame := range w.frames {
-		w.appendFrame(uint32(len(frame)), frame)
+		w.appendFrame(uint32(len(frame.data)), frame.data)
 	}
 	w.unsent = w.segments
 	return w.unsentBytes > 0
