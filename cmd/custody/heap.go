@@ -36,6 +36,19 @@ func allocateBallast() []byte {
 	return make([]byte, ballastSize)
 }
 
+// replicaGCPercent is below the default, because a large live heap is mostly the key table, which has no pointer to scan.
+const replicaGCPercent = 50
+
+// configureReplicaCollector starts a collection when the heap has grown by ballastSize plus replicaGCPercent
+// of the live heap. The caller keeps the result alive.
+func configureReplicaCollector() []byte {
+	if hasCollectorSettings() {
+		return nil
+	}
+	debug.SetGCPercent(replicaGCPercent)
+	return make([]byte, ballastSize*100/replicaGCPercent)
+}
+
 // maintainMemoryLimit sets the runtime's soft memory limit to limit until ctx ends. It raises that
 // while the live heap could not grow by minHeapGrowthPercent, since the collector would then run continuously.
 func maintainMemoryLimit(ctx context.Context, limit int64) {

@@ -28,5 +28,6 @@ func (c *replicaCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if c.Cores > 0 {
 		runtime.GOMAXPROCS(min(int(c.Cores), runtime.GOMAXPROCS(0)))
 	}
+	defer runtime.KeepAlive(configureReplicaCollector())
 	return node.Run(ctx, configuration, logger.With("self", configuration.Party.String()))
 }
