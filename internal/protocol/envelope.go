@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/purlane/custody/internal/crypto/curve"
 )
 
 // Limits of one envelope.
@@ -206,7 +208,8 @@ func (e *Envelope) parseRequests(content []byte) error {
 // VerifySignature reports whether submitterKey signed this envelope for
 // the given cluster.
 func (e *Envelope) VerifySignature(clusterID Digest, submitterKey ed25519.PublicKey) bool {
-	return ed25519.Verify(submitterKey, BuildSigningInput(envelopeContext, clusterID, e.contentHash[:]), e.signature)
+	message := BuildSigningInput(envelopeContext, clusterID, e.contentHash[:])
+	return curve.VerifySignatures([]curve.SignedMessage{{PublicKey: [ed25519.PublicKeySize]byte(submitterKey), Message: message, Signature: e.signature}})[0]
 }
 
 // GetRetainedSize returns the memory that Bytes and Frame take together.

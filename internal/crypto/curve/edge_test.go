@@ -174,3 +174,15 @@ func TestWeightsHave127UniformBits(t *testing.T) {
 		t.Errorf("the bits of %d weights are set %d times, expected about half", sampleCount, setCounts)
 	}
 }
+
+func TestPublicReductionMatchesLibraryAtEachBit(t *testing.T) {
+	for bit := range 512 {
+		for _, fill := range []byte{0, 0xff} {
+			wide := [64]byte(bytes.Repeat([]byte{fill}, 64))
+			wide[bit/8] ^= 1 << (bit % 8)
+			if actual, expected := reducePublicWide(&wide), reduceWide(&wide); actual.Equal(&expected) != 1 {
+				t.Fatalf("%x has a wrong remainder", wide)
+			}
+		}
+	}
+}

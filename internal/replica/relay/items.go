@@ -27,18 +27,15 @@ func (j *job) buildEarlyJob() *wire.SignerJob {
 	if request.Kind != wire.Job_KIND_PAYOUTS || envelope.Kind != protocol.KindRequests {
 		return nil
 	}
+	publicKeys := j.config.State.ListGrantedPublicKeys(envelope, request.Positions)
+	if publicKeys == nil {
+		return nil
+	}
 	early := &wire.SignerJob{
-		SigningPackage: request.SigningPackage,
-		NonceOffsets:   make([]uint32, itemCount), Messages: make([][]byte, itemCount), PublicKeys: make([]byte, 0, 32*itemCount),
+		SigningPackage: request.SigningPackage, PublicKeys: publicKeys, NonceOffsets: make([]uint32, itemCount), Messages: make([][]byte, itemCount),
 	}
 	for offset, position := range request.Positions {
-		item := &envelope.Requests[position]
-		key, isGranted := j.config.State.FindGrantedKey(envelope.SubmitterID, item.KeyID)
-		if !isGranted {
-			return nil
-		}
-		early.NonceOffsets[offset], early.Messages[offset] = uint32(offset), item.GetMessage()
-		early.PublicKeys = append(early.PublicKeys, key.GroupKey.PublicKey[:]...)
+		early.NonceOffsets[offset], early.Messages[offset] = uint32(offset), envelope.Requests[position].GetMessage()
 	}
 	return early
 }

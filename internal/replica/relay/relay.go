@@ -19,7 +19,6 @@ import (
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/platform/quota"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/replica/state"
 	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/internal/tlog/multiproof"
 )
@@ -34,7 +33,7 @@ type Store interface {
 
 // State is the replica's finalized state.
 type State interface {
-	FindGrantedKey(submitterID string, keyID []byte) (state.Key, bool)
+	ListGrantedPublicKeys(envelope *protocol.Envelope, positions []uint32) []byte
 	ListCeremonyIndexes(from, to uint64) []uint64
 	GetRulesVersion() uint8
 }

@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash/maphash"
+	"math/bits"
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/storage"
@@ -96,23 +98,26 @@ func startLookup(prober Prober, kind protocol.EnvelopeKind, ids [][]byte) idLook
 
 // findFirstPositions returns, for each of ids, the first position for which appendKey gives the same bytes.
 func findFirstPositions(ids [][]byte, appendKey func(dst, id []byte) []byte) []uint16 {
-	var buffer []byte
-	ends := make([]uint32, len(ids))
+	// slots is a hash table with linear probing, which is at most half full. It holds positions plus 1.
+	// The seed is random, so that no submitter can choose IDs that collide.
+	slots, seed := make([]uint16, 2<<bits.Len(uint(len(ids)))), maphash.MakeSeed()
+	firstPositions, hashes := make([]uint16, len(ids)), make([]uint32, len(ids))
+	var key, otherKey []byte
 	for position, id := range ids {
-		buffer = appendKey(buffer, id)
-		ends[position] = uint32(len(buffer))
-	}
-	// The map's keys are slices of one string, which saves an allocation for each.
-	keys, start := string(buffer), uint32(0)
-	firstByKey := make(map[string]uint16, len(ids))
-	firstPositions := make([]uint16, len(ids))
-	for position, end := range ends {
-		first, isDuplicate := firstByKey[keys[start:end]]
-		if !isDuplicate {
-			first = uint16(position)
-			firstByKey[keys[start:end]] = first
+		key = appendKey(key[:0], id)
+		hashes[position] = uint32(maphash.Bytes(seed, key))
+		for index := int(hashes[position] >> 1); ; index++ {
+			slot := &slots[index&(len(slots)-1)]
+			if *slot == 0 {
+				*slot = uint16(position + 1)
+			} else if hashes[*slot-1] != hashes[position] {
+				continue
+			} else if otherKey = appendKey(otherKey[:0], ids[*slot-1]); !bytes.Equal(otherKey, key) {
+				continue
+			}
+			firstPositions[position] = *slot - 1
+			break
 		}
-		firstPositions[position], start = first, end
 	}
 	return firstPositions
 }

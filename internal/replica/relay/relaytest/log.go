@@ -18,7 +18,6 @@ import (
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
-	"github.com/purlane/custody/internal/replica/state"
 	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/internal/tlog/cosign"
 	"github.com/purlane/custody/receipt"
@@ -165,10 +164,18 @@ func (l *Log) ReadSaltedEntries(indexes []uint64) ([]storage.SaltedEntry, error)
 	return entries, err
 }
 
-// FindGrantedKey implements relay.State. Every key but "forbidden" is granted, and
+// ListGrantedPublicKeys implements relay.State. Every key but "forbidden" is granted, and
 // its public key is the hash of its ID.
-func (l *Log) FindGrantedKey(_ string, keyID []byte) (state.Key, bool) {
-	return state.Key{GroupKey: &frost.GroupKey{PublicKey: sha256.Sum256(keyID)}}, string(keyID) != "forbidden"
+func (l *Log) ListGrantedPublicKeys(envelope *protocol.Envelope, positions []uint32) (publicKeys []byte) {
+	for _, position := range positions {
+		keyID := envelope.Requests[position].KeyID
+		if string(keyID) == "forbidden" {
+			return nil
+		}
+		publicKey := sha256.Sum256(keyID)
+		publicKeys = append(publicKeys, publicKey[:]...)
+	}
+	return publicKeys
 }
 
 // WaitForHead implements relay.Checkpoints. It returns the latest checkpoint.

@@ -1,0 +1,21 @@
+package state
+
+import "github.com/purlane/custody/internal/protocol"
+
+// ListGrantedPublicKeys is FindGrantedKey for the requests at positions of envelope. It returns
+// their concatenated public keys, or nil unless all are granted.
+func (m *Machine) ListGrantedPublicKeys(envelope *protocol.Envelope, positions []uint32) []byte {
+	publicKeys := make([]byte, 0, 32*len(positions))
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	submitter := m.ledger.GetSubmitter(envelope.SubmitterID)
+	for _, position := range positions {
+		number, _ := m.ledger.FindActiveKey(envelope.Requests[position].KeyID)
+		if submitter == nil || m.ledger.CheckAccess(submitter, number) != nil {
+			return nil
+		}
+		publicKey := m.table.GetPublicKey(number)
+		publicKeys = append(publicKeys, publicKey[:]...)
+	}
+	return publicKeys
+}
