@@ -39,6 +39,8 @@ type fakeCluster struct {
 	// isShortOfNonces makes the parties fill only a pool whose depth is repeated twice, as if
 	// they had lost its first reservation.
 	isShortOfNonces atomic.Bool
+	// isArchiveDown holds back each envelope with a request ID that begins with oldPrefix.
+	isArchiveDown atomic.Bool
 	// readiness holds what party i adds to its pongs at index i-1, or nil.
 	readiness [protocol.PartyCount]atomic.Pointer[wire.Readiness]
 

@@ -34,6 +34,8 @@ type fakeParty struct {
 	poolDepth       int
 	requestedDepth  uint32
 	repetitionCount int
+	// waiting has the submissions that wait for the archive, oldest first.
+	waiting []*wire.Submit
 }
 
 func (p *fakeParty) serveRequests() {
@@ -41,6 +43,9 @@ func (p *fakeParty) serveRequests() {
 		request := new(wire.ClientRequest)
 		if p.conn.Receive(request) != nil {
 			return
+		}
+		if p.waitForArchive(request) {
+			continue
 		}
 		switch body := request.Body.(type) {
 		case *wire.ClientRequest_Ping:

@@ -60,6 +60,7 @@ type Engine struct {
 
 	dispatcher     *dispatcher
 	unorderedBytes *semaphore.Weighted
+	oldCost        *semaphore.Weighted
 	messages       *messageBudget
 	allowances     allowanceQueries
 	submissions    submissionTable
@@ -85,6 +86,7 @@ func New(config Config) (*Engine, error) {
 		identity:       identity,
 		metrics:        newMetrics(registry),
 		unorderedBytes: semaphore.NewWeighted(maxUnorderedBytes),
+		oldCost:        semaphore.NewWeighted(maxOldCost),
 		messages:       newMessageBudget(),
 		allowances:     allowanceQueries{slots: semaphore.NewWeighted(maxAllowanceQueries), waiting: make(map[string]*allowanceQuery)},
 		submissions:    submissionTable{activity: make(chan struct{}, 1), byID: make(map[uint64]*submission)},

@@ -12,8 +12,8 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
-// An envelope is the requests that the parties order together. It is never replaced,
-// so it has one outcome however often it is sent.
+// An envelope is the requests that the parties order together. It has one outcome however often
+// it is sent. Only a split, which split.go describes, moves requests to other envelopes.
 type envelope struct {
 	engine *Engine
 	kind   protocol.EnvelopeKind
@@ -22,6 +22,9 @@ type envelope struct {
 	encoded *protocol.Envelope
 	// releaseBytes returns the envelope's part of Engine.unorderedBytes, once.
 	releaseBytes func()
+	// endFlight tells the dispatcher, once, that the envelope no longer counts as in flight.
+	endFlight func()
+	splitState
 	// ctx ends when every position has a result, or with the cause of those that have none.
 	ctx   context.Context
 	abort context.CancelCauseFunc
@@ -35,7 +38,8 @@ type envelope struct {
 // each has its result and has released its load.
 func (e *Engine) runEnvelope(kind protocol.EnvelopeKind, items []item) {
 	startedAt := time.Now()
-	defer e.dispatcher.releaseLoad(release{endedKind: kind})
+	endFlight := sync.OnceFunc(func() { e.dispatcher.releaseLoad(release{endedKind: kind}) })
+	defer endFlight()
 	byteCount := int64(measureItems(items).byteCount)
 	if e.unorderedBytes.Acquire(e.ctx, byteCount) != nil {
 		byteCount = 0 // The Engine is closed, so the envelope ends at once.
@@ -47,7 +51,7 @@ func (e *Engine) runEnvelope(kind protocol.EnvelopeKind, items []item) {
 		return
 	}
 	sent := &envelope{
-		engine: e, kind: kind, items: items, releaseBytes: releaseBytes,
+		engine: e, kind: kind, items: items, releaseBytes: releaseBytes, endFlight: endFlight,
 		encoded:    e.encodeEnvelope(kind, items),
 		isResolved: make([]bool, len(items)),
 		openCount:  len(items),
@@ -56,9 +60,7 @@ func (e *Engine) runEnvelope(kind protocol.EnvelopeKind, items []item) {
 	ctx, cancel := context.WithTimeout(e.ctx, e.config.CallTimeout+signingAllowance)
 	defer cancel()
 	sent.ctx, sent.abort = context.WithCancelCause(ctx)
-	sent.submitInEachEpoch()
-	unknown := Result{Err: context.Cause(sent.ctx)}
-	sent.resolvePositions(sent.listPositions(), false, func(int) Result { return unknown })
+	sent.runUntilEnded()
 	e.metrics.envelopeRequests.Observe(float64(len(items)))
 	e.metrics.envelopeSeconds.Observe(time.Since(startedAt).Seconds())
 }
@@ -105,11 +107,24 @@ func (e *Engine) encodeEnvelope(kind protocol.EnvelopeKind, items []item) *proto
 	return encoded
 }
 
-// submitInEachEpoch returns once ctx has ended.
+// runUntilEnded returns once each position has a result.
+func (v *envelope) runUntilEnded() {
+	v.submitInEachEpoch()
+	if v.oldPositions != nil {
+		v.submitAfterSplit()
+	}
+	unknown := Result{Err: context.Cause(v.ctx)}
+	v.resolvePositions(v.listPositions(), false, func(int) Result { return unknown })
+}
+
+// submitInEachEpoch returns once ctx has ended, or oldPositions is set.
 func (v *envelope) submitInEachEpoch() {
 	for v.ctx.Err() == nil {
 		current := v.engine.epoch.Load()
 		runSubmission(v, current)
+		if v.oldPositions != nil {
+			return
+		}
 		if !epochs.HasEnded(current.ctx) && v.ctx.Err() == nil {
 			v.abort(context.Cause(current.ctx))
 		}
@@ -139,8 +154,10 @@ func (v *envelope) resolvePositions(positions []uint32, isAnswered bool, getResu
 		}
 		v.isResolved[position] = true
 		v.openCount--
-		v.items[position].deliverResult(getResult(i))
-		resolved = resolved.addLoad(v.items[position].load)
+		if result := getResult(i); !v.returnToFirst(position, result) {
+			v.items[position].deliverResult(result)
+			resolved = resolved.addLoad(v.items[position].load)
+		}
 	}
 	isFinished := v.openCount == 0
 	v.mutex.Unlock()

@@ -12,6 +12,7 @@ type metrics struct {
 	inFlightRequests prometheus.Gauge
 	waitingRequests  prometheus.Gauge
 	requestLimit     prometheus.Gauge
+	splitEnvelopes   prometheus.Counter
 	sentBytes        prometheus.Counter
 	receivedBytes    prometheus.Counter
 }
@@ -32,6 +33,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "custody_client_request_limit", Help: "Credits that the parties grant. A typical payout in flight takes one."}),
 		waitingRequests: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "custody_client_waiting_requests", Help: "Requests that wait for admission."}),
+		splitEnvelopes: factory.NewCounter(prometheus.CounterOpts{
+			Name: "custody_client_split_envelopes_total", Help: "Envelopes that had to wait for old entries, and whose other requests were sent again."}),
 		sentBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "custody_client_sent_bytes_total", Help: "Size of the envelopes and jobs sent to the parties."}),
 		receivedBytes: factory.NewCounter(prometheus.CounterOpts{

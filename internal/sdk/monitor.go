@@ -110,6 +110,10 @@ func (e *Engine) handleResponse(current *epoch, id protocol.PartyID, response *w
 		if s := e.submissions.findSubmission(body.Outcome.GetSubmissionId(), current); s != nil {
 			s.handleOutcome(id, body.Outcome)
 		}
+	case *wire.ClientResponse_OldPositions:
+		if s := e.submissions.findSubmission(body.OldPositions.GetSubmissionId(), current); s != nil {
+			s.handleOldPositions(id, body.OldPositions)
+		}
 	case *wire.ClientResponse_Failure:
 		if s := e.submissions.findSubmission(body.Failure.GetSubmissionId(), current); s != nil {
 			s.handleFailure(now, id, body.Failure)

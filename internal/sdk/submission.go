@@ -29,6 +29,7 @@ type submission struct {
 	keys []*signingKey
 	// ctx ends with the envelope or the epoch, and stops the workers.
 	ctx     context.Context
+	cancel  context.CancelFunc
 	workers sync.WaitGroup
 
 	// ordered is closed once the next two fields are set, unless every position is
@@ -42,6 +43,7 @@ type submission struct {
 	conns       [protocol.PartyCount]*transport.Conn
 	outcomes    answerTally
 	notAdmitted protocol.PartySet
+	oldReports  answerTally
 	// Each party has its own backoff, so that a faulty one cannot delay the others.
 	resendAt [protocol.PartyCount]time.Time
 	backoffs [protocol.PartyCount]wait.Backoff
@@ -68,18 +70,21 @@ func runSubmission(sent *envelope, current *epoch) {
 	defer cancel()
 	defer context.AfterFunc(current.ctx, cancel)()
 	s := newSubmission(ctx, sent, current)
+	s.cancel = cancel
 	s.engine.submissions.addSubmission(s)
 	defer s.engine.submissions.removeSubmission(s)
 
 	s.broadcastEnvelope(time.Now(), current.connections.listEnvelopeRecipients())
-	s.workers.Go(s.signTreeHead)
-	if s.kind == protocol.KindRequests {
-		s.workers.Go(func() { s.signPositions(s.listPositions()) })
+	if !s.isOld {
+		s.startSigning(s.listPositions())
 	}
 	select {
 	case <-s.ordered:
 		s.releaseBytes()
 		s.dropAbandoned()
+		if s.isOld {
+			s.startSigning(s.listOpenPositions())
+		}
 		if s.kind != protocol.KindRequests {
 			s.readPositions(s.removeRefused(s.listPositions()))
 		}
@@ -88,6 +93,13 @@ func runSubmission(sent *envelope, current *epoch) {
 	<-s.ctx.Done()
 	s.workers.Wait()
 	s.releaseEnvelope()
+}
+
+func (s *submission) startSigning(positions []uint32) {
+	s.workers.Go(s.signTreeHead)
+	if s.kind == protocol.KindRequests {
+		s.workers.Go(func() { s.signPositions(positions) })
+	}
 }
 
 // removeRefused returns those of positions that have an entry. It requires the outcome.
@@ -166,7 +178,8 @@ func (s *submission) releaseEnvelope() {
 func (s *submission) handleOutcome(id protocol.PartyID, outcome *wire.Outcome) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isOrdered() || !s.isWellFormed(outcome) || !s.outcomes.addAnswer(id, outcome) {
+	// After a split the parts may have the requests, so an ended submission resolves none.
+	if s.ctx.Err() != nil || s.isOrdered() || !s.isWellFormed(outcome) || !s.outcomes.addAnswer(id, outcome) {
 		return
 	}
 	refused := make([]uint32, len(outcome.Refusals))

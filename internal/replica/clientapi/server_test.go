@@ -45,7 +45,7 @@ func startFixture(t *testing.T, edits ...func(*Server)) *fixture {
 	machine := assert.RequireValue(state.New(f.log.Genesis, store, nil))
 	f.Server = NewServer(Config{
 		Machine: machine, Outcomes: NewOutcomes(), Relay: relay.New(f.log.NewRelayConfig()), ReadEntry: store.ReadEntry,
-		Submit: func(envelope *protocol.Envelope) error {
+		Submit: func(envelope *protocol.Envelope, _ func([]uint32)) error {
 			if err := machine.Admit(machine.Prepare(envelope)); err != nil {
 				return fmt.Errorf("%w: %w", mempool.ErrNotAdmitted, err)
 			}

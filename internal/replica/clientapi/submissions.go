@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/purlane/custody/internal/network/credit"
@@ -41,6 +42,8 @@ type submission struct {
 	// signing and ticket are nil unless the envelope is an unrevoked submitter's.
 	signing *relay.Submission
 	ticket  *credit.Ticket
+	// isOld is set once the client has been told that the envelope waits for old entries.
+	isOld atomic.Bool
 }
 
 // parseFrame applies the connection's limits before it allocates the envelope.
@@ -127,7 +130,7 @@ func (c *connection) runSubmission(ctx context.Context, running *submission) *wi
 		defer c.server.load.addEnvelope(c, running.envelope, -1)
 		defer func() {
 			cause := context.Cause(ctx)
-			running.ticket.Close(time.Now(), errors.Is(cause, errReleased) || errors.Is(cause, errNothingToSign))
+			running.ticket.Close(time.Now(), !running.isOld.Load() && (errors.Is(cause, errReleased) || errors.Is(cause, errNothingToSign)))
 		}()
 	}
 	start := time.Now()
@@ -197,7 +200,10 @@ func (c *connection) submitEnvelope(running *submission) (*decision, error) {
 	}
 	defer c.group.submits.Release(1)
 	config, envelope, startedAt := &c.server.config, running.envelope, time.Now()
-	err := config.Submit(envelope)
+	err := config.Submit(envelope, func(positions []uint32) {
+		running.isOld.Store(true)
+		c.conn.Send(&wire.ClientResponse{Body: &wire.ClientResponse_OldPositions{OldPositions: &wire.OldPositions{SubmissionId: running.id, Positions: positions}}})
+	})
 	if err == nil && running.ticket != nil {
 		running.ticket.MarkSubmitted(time.Now(), time.Since(startedAt))
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/ordering/mempool"
 	"github.com/purlane/custody/internal/replica/state"
@@ -15,45 +16,69 @@ import (
 // that submitter's connection. Submit returns nil for an envelope that is held or
 // applied already, and otherwise may wrap mempool.ErrFull or mempool.ErrNotAdmitted.
 func (h *Host) Submit(envelope *protocol.Envelope) error {
-	_, err := h.SubmitRequests(envelope)
-	return err
+	return h.addEnvelope(envelope, mempool.Direct, nil)
 }
 
-// SubmitRequests is Submit that also returns, even with an error, the positions for whose old entries the envelope waits.
-func (h *Host) SubmitRequests(envelope *protocol.Envelope) (oldPositions []uint32, err error) {
-	return h.addEnvelope(envelope, mempool.Direct)
+// SubmitRequests is Submit that calls reportOld, at most once and on any goroutine, if the envelope
+// waits for old entries. Its argument has the positions that need them.
+func (h *Host) SubmitRequests(envelope *protocol.Envelope, reportOld func(positions []uint32)) error {
+	return h.addEnvelope(envelope, mempool.Direct, reportOld)
 }
 
-func (h *Host) addEnvelope(envelope *protocol.Envelope, source protocol.PartyID) (oldPositions []uint32, err error) {
+func (h *Host) addEnvelope(envelope *protocol.Envelope, source protocol.PartyID, reportOld func([]uint32)) error {
 	var isNeeded bool
 	var held *state.Prepared
-	err = h.callLoop(func() (err error) {
+	err := h.callLoop(func() (err error) {
 		isNeeded, err = h.loop.pool.Offer(envelope, source)
 		held = h.loop.prepared[envelope.Digest]
 		return err
 	})
-	if held != nil && source == mempool.Direct {
-		_, oldPositions = h.resolver.Inspect(held)
+	if held != nil && reportOld != nil {
+		resolution, oldPositions := h.resolver.Inspect(held)
+		h.reportWait(envelope.Digest, resolution, oldPositions, reportOld)
 	}
 	if !isNeeded {
-		return oldPositions, err
+		return err
 	}
 	prepared := h.config.Machine.Prepare(envelope)
 	verification := mempool.Verification{Err: h.checkAdmission(prepared), EffectKey: prepared.EffectKey}
 	verification.IsPremature = envelope.GetMinRulesVersion() > h.config.Machine.GetRulesVersion()
 	if verification.Err == nil {
+		var oldPositions []uint32
 		verification.Resolution, oldPositions = h.resolver.Inspect(prepared)
+		h.reportWait(envelope.Digest, verification.Resolution, oldPositions, reportOld)
 	} else {
 		// An envelope that is not admitted costs a search only once three acknowledgements have overruled that.
 		verification.Resolution.NeedsEntries = envelope.Kind.HasSubmitter()
 	}
-	return oldPositions, h.callLoop(func() error {
+	return h.callLoop(func() error {
 		err := h.loop.pool.AddVerified(envelope, source, verification)
 		if err == nil {
 			h.loop.keepEnvelope(inspectedEnvelope{prepared, verification.Resolution})
 		}
 		return err
 	})
+}
+
+// reportWait reports at once an envelope whose entries must be fetched. One whose old entries are local is
+// usually ordered as soon as its parts would be, so it is reported only if the mempool still holds it back a little later.
+func (h *Host) reportWait(digest protocol.Digest, resolution mempool.Resolution, oldPositions []uint32, reportOld func([]uint32)) {
+	switch {
+	case len(oldPositions) == 0 || reportOld == nil:
+	case resolution.NeedsEntries:
+		reportOld(oldPositions)
+	default:
+		time.AfterFunc(h.GetStatus().RoundTrip+health.SchedulingMargin, func() {
+			var isHeldBack bool
+			_ = h.callLoop(func() error { // A host that has stopped reports nothing.
+				isHeldBack = h.loop.pool.IsHeldBack(digest)
+				return nil
+			})
+			if isHeldBack {
+				reportOld(oldPositions)
+			}
+		})
+	}
 }
 
 // keepEnvelope keeps only the bytes of a governance envelope, which the chain

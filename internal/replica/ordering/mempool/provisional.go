@@ -42,6 +42,14 @@ func (c *Core) isProvisional(target *entry) bool {
 	return target.isPending() && target.provisional.Contains(c.self)
 }
 
+// IsHeldBack reports whether this party has refused an envelope, or has not sent its final acknowledgement yet.
+func (c *Core) IsHeldBack(digest protocol.Digest) bool {
+	if target := c.entries[digest]; target != nil {
+		return target.isPending() && !target.getFinalHolders().Contains(c.self)
+	}
+	return !c.isApplied(digest)
+}
+
 // updateProvisional is called for a held, pending entry that may have a new acknowledgement.
 func (c *Core) updateProvisional(target *entry) {
 	switch {
