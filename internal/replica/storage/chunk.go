@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
+	"github.com/purlane/custody/internal/tlog/treehash"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -112,10 +113,43 @@ type chunk struct {
 	nodes  nodeTable
 }
 
-// setLeaf stores and hashes one leaf. It reports whether the chunk is full.
-func (c *chunk) setLeaf(position uint64, value leaf) bool {
-	c.leaves[position] = value
-	return c.nodes.setHash(position, receipt.HashLeaf(value.data))
+// hashChunks hashes the leaves in [begin, end), and the nodes that they complete, with one batch for
+// each height. Positions count from the first leaf of chunks[0].
+func hashChunks(chunks []*chunk, begin, end int) {
+	hashes := make([][32]byte, end-begin)
+	treehash.HashLeaves(hashes, func(i int) []byte { return chunks[(begin+i)/fanOut].leaves[(begin+i)%fanOut].data })
+	for widthBits := fanOutBits; ; widthBits-- {
+		// locateNode takes a position in the row that has 2^widthBits nodes in each chunk.
+		locateNode := func(position int) (*nodeTable, int) {
+			return &chunks[position>>widthBits].nodes, 1<<widthBits + position&(1<<widthBits-1)
+		}
+		for i, hash := range hashes {
+			nodes, slot := locateNode(begin + i)
+			nodes[slot] = hash
+		}
+		if begin, end = begin/2, end/2; widthBits == 0 || begin == end {
+			return
+		}
+		hashes = hashes[:end-begin]
+		treehash.HashChildren(hashes, func(i int) (left, right *[32]byte) {
+			nodes, slot := locateNode(2 * (begin + i))
+			return &nodes[slot], &nodes[slot+1]
+		})
+	}
+}
+
+// fillChunks stores and hashes leaves from position begin of first on. It returns first and the
+// new chunks, of which all but the last are full.
+func fillChunks(first *chunk, begin int, leaves []leaf) []*chunk {
+	chunks := append(make([]*chunk, 0, 2+len(leaves)/fanOut), first)
+	for position, rest := begin, leaves; len(rest) > 0; position = 0 {
+		copiedCount := copy(chunks[len(chunks)-1].leaves[position:], rest)
+		if rest = rest[copiedCount:]; position+copiedCount == fanOut {
+			chunks = append(chunks, new(chunk))
+		}
+	}
+	hashChunks(chunks, begin, begin+len(leaves))
+	return chunks
 }
 
 // appendLeaves returns the canonical encoding of leaves. Each has the varints
@@ -206,8 +240,6 @@ func parseChunk(data []byte, leafCount uint64, dictionary *keyDictionary) (*chun
 	if err := parseLeaves(parsed.leaves[:leafCount], data, dictionary); err != nil {
 		return nil, err
 	}
-	for position := range leafCount {
-		parsed.setLeaf(position, parsed.leaves[position])
-	}
+	hashChunks([]*chunk{parsed}, 0, int(leafCount))
 	return parsed, nil
 }

@@ -82,11 +82,16 @@ func (s *Store) appendEntries(height uint64, envelopePosition int, entries []Ent
 			}
 		}
 		if len(entry.RequestID) > 0 {
-			s.pairs = append(s.pairs, idindex.Pair{Fingerprint: s.computeEntryFingerprint(live, index, entry.RequestID), Index: index})
+			s.pairs = append(s.pairs, idindex.Pair{Index: index})
 		} else if startsCanonicalKeys(entry.Data) {
 			s.version5Height.CompareAndSwap(0, height)
 			s.canonicalKeysBegin.CompareAndSwap(0, index+1)
 		}
+	}
+	for i, fingerprint := range live.ComputeFingerprints(len(s.pairs), func(input []byte, i int) []byte {
+		return s.appendIndexKey(input, s.pairs[i].Index, entries[s.pairs[i].Index-firstIndex].RequestID)
+	}) {
+		s.pairs[i].Fingerprint = fingerprint
 	}
 	// The index goes first, so that every readable entry can be found by its ID.
 	if err := live.Insert(s.pairs, firstIndex+uint64(len(entries))); err != nil {

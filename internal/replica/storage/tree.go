@@ -137,9 +137,7 @@ func (t *tree) hashQueuedLeaves() error {
 	head := *t.head.Load()
 	oldSize := head.size
 	for _, leaves := range queue {
-		for i := range leaves {
-			head.addLeaf(&leaves[i])
-		}
+		head.addLeaves(leaves)
 	}
 	for level, records := range t.unwritten {
 		if err := t.tables[level].Put(countRecords(oldSize, level), records...); err != nil {
@@ -162,16 +160,20 @@ func (t *tree) compressRecord(record []byte) []byte {
 	return t.compressed[start:]
 }
 
-func (h *treeHead) addLeaf(value *leaf) {
-	if value.data[0] == receipt.TypeActivation {
-		if activation, err := receipt.ParseActivationEntry(value.data); err == nil {
-			h.dictionary.addKey(activation.PublicKey)
+func (h *treeHead) addLeaves(leaves []leaf) {
+	chunks := fillChunks(h.edgeChunk, int(h.size%fanOut), leaves)
+	for i := range leaves {
+		if data := leaves[i].data; data[0] == receipt.TypeActivation {
+			if activation, err := receipt.ParseActivationEntry(data); err == nil {
+				h.dictionary.addKey(activation.PublicKey)
+			}
 		}
+		if h.size%fanOut == fanOut-1 {
+			h.completeChunk()
+			h.edgeChunk, chunks = chunks[1], chunks[1:]
+		}
+		h.size++
 	}
-	if h.edgeChunk.setLeaf(h.size%fanOut, *value) {
-		h.completeChunk()
-	}
-	h.size++
 }
 
 // completeChunk encodes the chunk that the leaf at index size has filled, and
@@ -182,7 +184,6 @@ func (h *treeHead) completeChunk() {
 		h.recentChunks.put(countRecords(h.size, 0), h.edgeChunk)
 	}
 	hash := h.edgeChunk.nodes[1]
-	h.edgeChunk = new(chunk)
 	for level := 1; ; level++ {
 		h.unwritten[level-1] = append(h.unwritten[level-1], h.compressRecord(h.buffer))
 		parent := h.edgeBranches[level]
