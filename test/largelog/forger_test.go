@@ -27,6 +27,11 @@ const syncingParty protocol.PartyID = 7
 // They offer the same false snapshots, and change one byte in each response that
 // has snapshot bytes, entries and salts, attachments or blocks.
 type storeForger struct {
+	// delayingParties get a proxy too. While delaysBackfill is set, no party with
+	// a proxy supplies more than one chunk at a time, so syncingParty stays a joiner.
+	delayingParties protocol.PartySet
+	delaysBackfill  atomic.Bool
+
 	isEnabled                         atomic.Bool
 	falseOfferCount, falseChunksCount atomic.Int64
 }
@@ -48,30 +53,44 @@ func (f *storeForger) insertProxies(t testing.TB, plan *devnet.PartyPlan) {
 		plan.Replica.PartyAddresses = config.PartyAddresses{}
 	}
 	victim, acceptAll := loadIdentity(plan.ID), func(transport.Lane, ed25519.PublicKey) bool { return true }
-	for _, id := range byzantineParties.ListMembers() {
+	for _, id := range (byzantineParties | f.delayingParties).ListMembers() {
 		listener, party := assert.RequireValue(net.Listen("tcp", "127.0.0.1:0")), plan.Genesis.GetParty(id)
 		endpoint := transport.Endpoint{Address: cmp.Or(plan.Replica.PartyAddresses[id.String()], party.Address), Key: party.ReplicaKey}
 		plan.Replica.PartyAddresses[id.String()] = listener.Addr().String()
 		go loadIdentity(id).Serve(t.Context(), listener, slog.New(slog.DiscardHandler), acceptAll, func(inner *transport.Conn) {
 			if outer, err := victim.Dial(inner.Context(), endpoint, inner.GetLane()); err == nil {
-				go f.forwardFrames(id, inner, outer, false)
-				f.forwardFrames(id, outer, inner, inner.GetLane() == transport.LaneStore)
+				isStoreLane := inner.GetLane() == transport.LaneStore
+				go forwardFrames(inner, outer, func() bool { return isStoreLane && f.delaysBackfill.Load() }, redirectBackfill)
+				forwardFrames(outer, inner, func() bool { return isStoreLane && byzantineParties.Contains(id) && f.isEnabled.Load() },
+					func(frame []byte) []byte { return f.alterResponse(id, frame) })
 			}
 		})
 	}
 }
 
-func (f *storeForger) forwardFrames(id protocol.PartyID, source, destination *transport.Conn, hasStoreResponses bool) {
+func forwardFrames(source, destination *transport.Conn, isAltered func() bool, alterFrame func([]byte) []byte) {
 	defer destination.Close()
 	for {
 		frame, err := source.ReceiveFrame()
-		if err == nil && hasStoreResponses && f.isEnabled.Load() {
-			frame = f.alterResponse(id, frame)
+		if err == nil && isAltered() {
+			frame = alterFrame(frame)
 		}
 		if err != nil || destination.SendFrameWait(frame) != nil {
 			return
 		}
 	}
+}
+
+// redirectBackfill makes a request for several chunks ask for some that do not exist.
+func redirectBackfill(frame []byte) []byte {
+	var request wire.StoreRequest
+	if err := transport.Unmarshal(frame, &request); err != nil {
+		panic(err)
+	}
+	if requested := request.GetRecords(); requested != nil && requested.Table == uint32(storage.TableChunks) && requested.Count > 1 {
+		requested.First = math.MaxUint32
+	}
+	return transport.Marshal(&request)
 }
 
 func (f *storeForger) alterResponse(id protocol.PartyID, frame []byte) []byte {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"os"
 	"path/filepath"
 
@@ -24,8 +23,8 @@ import (
 
 const (
 	recentIndexDirectory = "ids-recent"
-	// defaultMinJoinerGap disables joiners, because nothing asks the peers for matches yet.
-	defaultMinJoinerGap = math.MaxUint64
+	// A start fetches fewer entries than defaultMinJoinerGap in two seconds at 100 Mbit/s.
+	defaultMinJoinerGap = 1 << 18
 	// maxSwitchEntryCount bounds the entries that the switch indexes while the writer waits.
 	maxSwitchEntryCount = 1 << 13
 )
