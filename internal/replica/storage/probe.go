@@ -121,7 +121,7 @@ func (x *requestIndex) searchRuns(probe *Probe) (findings, error) {
 	// An entry is indexed before it is readable, so the size is read first.
 	size, live := x.log.GetSize(), x.getLiveIndex()
 	found := findings{begin: live.GetBegin(), index: live, fingerprints: computeFingerprints(live, probe.keys)}
-	candidates, end, err := live.SearchRuns(found.fingerprints)
+	candidates, end, err := live.SearchRuns(x.listOpenFingerprints(probe, &found))
 	if err != nil {
 		return found, x.checkIndexRead(err)
 	}

@@ -97,9 +97,10 @@ func (p *Probe) computeKeysDigest() protocol.Digest {
 	return protocol.Digest(hash.Sum(buffer[:0]))
 }
 
-// listOpenFingerprints returns the fingerprints that an entry from found.end on can have.
+// listOpenFingerprints returns the fingerprints that an entry of found.index from found.end on can have. So
+// a cluster that logged no request before block version 5 searches one key for each ID, in any spelling.
 func (x *requestIndex) listOpenFingerprints(probe *Probe, found *findings) []uint64 {
-	if begin := x.canonicalKeysBegin.Load(); begin != 0 && found.end >= begin {
+	if begin := x.canonicalKeysBegin.Load(); begin != 0 && (found.end >= begin || !found.index.HasPairsBelow(begin)) {
 		return found.fingerprints[:len(probe.ids)]
 	}
 	return found.fingerprints

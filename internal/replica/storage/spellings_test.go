@@ -152,3 +152,36 @@ func TestRequestInAnySpellingPrecedesACancellation(t *testing.T) {
 		t.Errorf("FindRequest returns index %d and error %v, expected 3", index, err)
 	}
 }
+
+func TestOtherSpellingsCostNoReadsWithoutEarlierRequests(t *testing.T) {
+	for _, earlierID := range []string{"", formatUpperUUID(9999)} {
+		sizes, directory := testLimits, t.TempDir()
+		sizes.ids.FilterBytes = 0
+		store := openTestStoreWithLimits(t, directory, nil, sizes)
+		entries := []Entry{newRulesEntry(protocol.BlockVersion4)}
+		if earlierID != "" {
+			entries = append(entries, newRequestEntry(earlierID))
+		}
+		assert.RequireNoError(t, store.AppendEntries(0, 0, entries))
+		assert.RequireNoError(t, store.freezeIndex())
+		entries = []Entry{newRulesEntry(protocol.BlockVersion5)}
+		for number := range 2000 {
+			entries = append(entries, newRequestEntry(formatUpperUUID(number)))
+		}
+		assert.RequireNoError(t, store.AppendEntries(0, 0, entries))
+		assert.RequireNoError(t, store.freezeIndex())
+		assert.RequireNoError(t, store.ids.WaitForFastSearches(t.Context()))
+		countReads := func(probe func([][]byte) *Probe, id string) uint64 {
+			before := store.ids.GetStatistics().PageReadCount
+			assert.RequireValue(store.ResolveProbe(probe(convertIDs(id))))
+			return store.ids.GetStatistics().PageReadCount - before
+		}
+		canonical, all := countReads(store.ProbeRequests, formatUUID(5000)), countReads(store.ProbeAllSpellings, formatUpperUUID(5000))
+		if canonical == 0 || (all == canonical) != (earlierID == "") {
+			t.Errorf("with the earlier ID %q, the canonical spelling costs %d reads and all spellings %d", earlierID, canonical, all)
+		}
+		if matched := listMatchedIDs(t, store, store.ProbeAllSpellings(convertIDs(formatUUID(9999)))); matched[0] != earlierID {
+			t.Errorf("the lookup has found %q, expected %q", matched[0], earlierID)
+		}
+	}
+}

@@ -178,6 +178,9 @@ func (x *Index) mergeRuns(sources, replaced []*run) error {
 	}
 	info := runInfo{Begin: sources[0].Begin, End: getEnd(sources), Partition: sources[0].Partition}
 	for _, source := range sources {
+		if info.PairCount == 0 && source.PairCount > 0 {
+			info.Begin = source.Begin
+		}
 		info.PairCount += source.PairCount
 	}
 	lastPartition := info.Partition

@@ -170,6 +170,15 @@ func (x *Index) GetEnd() uint64 {
 	return x.active.end
 }
 
+// HasPairsBelow reports false only if the index has, and will have, no pair below the log index end.
+func (x *Index) HasPairsBelow(end uint64) bool {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return x.active.begin < end && (x.active.count > 0 || x.active.end < end) ||
+		slices.ContainsFunc(x.frozen, func(table *memtable) bool { return table.begin < end && table.count > 0 }) ||
+		slices.ContainsFunc(x.runs, func(listed *run) bool { return listed.Begin < end && listed.PairCount > 0 })
+}
+
 // ComputeFingerprint returns the index key of id. The hash is keyed with a local
 // secret, so a submitter cannot choose IDs that collide or share a page.
 func (x *Index) ComputeFingerprint(id []byte) uint64 {

@@ -14,7 +14,7 @@ type memtable struct {
 	// half of the slots are in use.
 	slots []Pair
 	count int
-	// The table has the pairs of the log indexes [begin, end).
+	// The table has the pairs of the log indexes [begin, end). Its first pair raises begin to its own index.
 	begin, end uint64
 }
 
@@ -27,6 +27,9 @@ func newMemtable(capacity int, begin uint64) *memtable {
 }
 
 func (m *memtable) insertPair(pair Pair) {
+	if m.count == 0 {
+		m.begin = pair.Index
+	}
 	mask := uint64(len(m.slots) - 1)
 	slot := scaleFingerprint(pair.Fingerprint, mask+1)
 	for m.slots[slot].Index != 0 {

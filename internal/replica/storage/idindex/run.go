@@ -44,7 +44,8 @@ type runInfo struct {
 	HomePageCount uint64
 	// Salt binds the checksums to the index and to the run's content. It is 0 for a run of version 2.
 	Salt uint64
-	// The run has the pairs of the log indexes [Begin, End) that are in Partition.
+	// The run has the pairs of the log indexes [Begin, End) that are in Partition. The
+	// partition has no pair between the End of the previous run and Begin.
 	// After a truncation its file also has pairs from End onwards, which reads skip.
 	Begin, End uint64
 	Partition  partition
