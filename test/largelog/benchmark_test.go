@@ -1,11 +1,15 @@
 package largelog
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"net"
 	"net/http"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"sync"
@@ -20,7 +24,9 @@ import (
 	"github.com/purlane/custody/internal/operator/clusterstatus"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/internal/replica/storage/idindex"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/cluster"
@@ -28,9 +34,11 @@ import (
 )
 
 var (
-	directory       = flag.String("dir", "", "directory that logtool extend has extended")
-	oldRequestCount = flag.Uint64("requests", 1, "the value that logtool extend was given")
-	hasPayouts      = flag.Bool("payouts", false, "the value that logtool extend was given")
+	directory       = flag.String("dir", "", "directory of the cluster; BenchmarkExtend creates it")
+	oldRequestCount = flag.Uint64("requests", 1, "the number of generated requests in its log")
+	hasPayouts      = flag.Bool("payouts", false, "the generated requests are payouts")
+	keepsRules      = flag.Bool("keep-rules", false, "leave the cluster at block version 4, which an earlier release can run")
+	filterMemoryMiB = flag.Uint("filter-mib", 0, "filter_memory_mib of each replica, or 0 for the default")
 	requestRate     = flag.Float64("rate", 12000, "requests per second")
 	loadDuration    = flag.Duration("duration", 30*time.Second, "length of the load")
 	roundTrip       = flag.Duration("rtt", 30*time.Millisecond, "round trip between parties")
@@ -38,14 +46,63 @@ var (
 	bandwidth       = flag.Int("bandwidth", 0, "Mbit/s of each party, or 0 for no limit")
 )
 
+// partitionCount is the number of runs that may lack a filter, one in each partition of the index.
+const partitionCount = 16
+
 func startExtendedCluster(b *testing.B, editParty func(*devnet.PartyPlan)) *cluster.Cluster {
 	if *directory == "" {
 		b.Skip("-dir is not set")
 	}
 	return cluster.Start(b, devnet.Options{
-		Directory: *directory, KeyCount: devnet.DefaultKeyCount, RoundTrip: *roundTrip, Bandwidth: *bandwidth, LinkProxies: true,
-		EditParty: func(plan *devnet.PartyPlan) error { editParty(plan); return nil },
+		Directory: *directory, KeyCount: devnet.DefaultKeyCount, KeepsRules: *keepsRules, RoundTrip: *roundTrip, Bandwidth: *bandwidth, LinkProxies: true,
+		EditParty: func(plan *devnet.PartyPlan) error {
+			plan.Replica.FilterMemoryMiB = uint32(*filterMemoryMiB)
+			editParty(plan)
+			return nil
+		},
 	})
+}
+
+func getWorkload() Workload {
+	return Workload{KeyCount: devnet.DefaultKeyCount, HasPayouts: *hasPayouts}
+}
+
+// BenchmarkExtend creates the cluster for the other benchmarks. Its index is merged for -filter-mib.
+func BenchmarkExtend(b *testing.B) {
+	created := startExtendedCluster(b, func(*devnet.PartyPlan) {})
+	assert.RequireNoError(b, created.Stop())
+	start := time.Now()
+	assert.RequireNoError(b, ExtendLog(b.Context(), *directory, Options{
+		Workload: getWorkload(), RequestCount: *oldRequestCount, RequestsPerEnvelope: 512, EnvelopesPerBlock: 1,
+	}))
+	b.ReportMetric(time.Since(start).Seconds(), "extend-s")
+	var mergers errgroup.Group
+	for _, id := range protocol.AllParties.ListMembers() {
+		mergers.Go(func() error { return mergeIndex(b, storage.GetDirectory(created.GetParty(id).DataDirectory)) })
+	}
+	assert.RequireNoError(b, mergers.Wait())
+}
+
+// mergeIndex does the merges that a replica with -filter-mib would have done while the log grew.
+func mergeIndex(b *testing.B, storeDirectory string) error {
+	limits := idindex.GetDefaultLimits()
+	limits.FilterBytes, limits.MergeBytesPerSecond = cmp.Or(uint64(*filterMemoryMiB)<<20, limits.FilterBytes), 0
+	index, err := idindex.Open(filepath.Join(storeDirectory, "ids"), limits, idindex.TreeHead{Size: math.MaxUint64}, func(err error) { b.Error(err) })
+	if err != nil {
+		return err
+	}
+	return errors.Join(index.WaitForFastSearches(b.Context()), index.Close())
+}
+
+// evictStores keeps each party's index and old entries out of the page cache, until the benchmark ends.
+func evictStores(b *testing.B, running *cluster.Cluster) {
+	var evictors errgroup.Group
+	for _, id := range protocol.AllParties.ListMembers() {
+		if *isCold {
+			evictors.Go(func() error { return EvictStore(b.Context(), storage.GetDirectory(running.GetParty(id).DataDirectory)) })
+		}
+	}
+	b.Cleanup(func() { assert.RequireNoError(b, evictors.Wait()) })
 }
 
 func connectClient(b *testing.B, running *cluster.Cluster) *client.Client {
@@ -54,8 +111,8 @@ func connectClient(b *testing.B, running *cluster.Cluster) *client.Client {
 	return sdk
 }
 
-// sendFreshRequests reports the latency of a load, which must get only right answers.
-func sendFreshRequests(ctx context.Context, b *testing.B, running *cluster.Cluster, sdk *client.Client, duration time.Duration) {
+// sendFreshRequests reports the latency of a load, which must get only right answers. Each unit starts with prefix.
+func sendFreshRequests(ctx context.Context, b *testing.B, prefix string, running *cluster.Cluster, sdk *client.Client, duration time.Duration) {
 	options := loadgen.Options{Target: sdk, Rate: *requestRate, Duration: duration, BatchSize: 1, MeanMessageSize: 300, Verifier: running.Verifier, VerifyFraction: 0.01}
 	for index := range devnet.DefaultKeyCount {
 		options.KeyIDs = append(options.KeyIDs, devnet.GetKeyID(index))
@@ -64,17 +121,16 @@ func sendFreshRequests(ctx context.Context, b *testing.B, running *cluster.Clust
 		options.Processes = append(options.Processes, loadgen.Process{Role: process.Role, PID: process.GetPID()})
 	}
 	report := assert.RequireValue(loadgen.Run(ctx, options))
-	b.Logf("fresh: p50 %v, p99 %v, p99 of the answered %v", report.P50, report.P99, report.AnsweredP99)
 	if report.WrongCount+report.MissCount > 0 {
 		b.Errorf("%d wrong answers %v and %d misses %v", report.WrongCount, report.WrongExamples, report.MissCount, report.ErrorDetails)
 	}
 	for unit, latency := range map[string]loadgen.Latency{"p50-ms": report.P50, "p99-ms": report.P99, "worst-window-p99-ms": report.WorstWindowP99} {
-		b.ReportMetric(time.Duration(latency).Seconds()*1000, unit)
+		b.ReportMetric(time.Duration(latency).Seconds()*1000, prefix+unit)
 	}
 	for _, usage := range report.Roles {
 		if usage.Role == "replica" {
-			b.ReportMetric(usage.CPUMicroseconds, "replicas-cpu-µs")
-			b.ReportMetric(float64(usage.PeakRSSBytes>>20), "replica-MiB")
+			b.ReportMetric(usage.CPUMicroseconds, prefix+"replicas-cpu-µs")
+			b.ReportMetric(float64(usage.PeakRSSBytes>>20), prefix+"replica-MiB")
 		}
 	}
 }
@@ -104,85 +160,116 @@ func readMetric(b *testing.B, party *devnet.Party, name string) float64 {
 
 func waitForFilters(b *testing.B, party *devnet.Party) {
 	cluster.WaitUntil(b, "the filters", func() error {
-		if count := readMetric(b, party, "id_index_unfiltered_runs"); count > 0 {
+		if count := readMetric(b, party, "id_index_unfiltered_runs"); count > partitionCount || count > 0 && *filterMemoryMiB == 0 {
 			return fmt.Errorf("%.0f runs have none", count)
 		}
 		return nil
 	})
 }
 
+// sendOldRequests sends a retry or a conflict for each 50 fresh requests, and checks each answer.
+func sendOldRequests(b *testing.B, sdk *client.Client) (*polling.Summary, error) {
+	return getWorkload().SendOldRequests(b.Context(), sdk, *oldRequestCount, int(*requestRate/50), *loadDuration)
+}
+
+func checkSummary(b *testing.B, name string, summary *polling.Summary, err error) {
+	b.Logf("%s: %s", name, summary)
+	if err != nil || summary.CheckSuccess() != nil {
+		b.Errorf("%s has failed with error %v", name, err)
+	}
+}
+
 // BenchmarkLoad signs with a cold index, while monitors fetch proofs and two
-// parties serve a forked view. It then restarts a replica.
+// parties serve a forked view. It then kills and starts a replica.
 func BenchmarkLoad(b *testing.B) {
 	running := startExtendedCluster(b, func(plan *devnet.PartyPlan) { insertForkingProxy(b, plan) })
 	sdk := connectClient(b, running)
-	ctx, stopEvicting := context.WithCancel(b.Context())
-	var evictors errgroup.Group
 	for _, id := range protocol.AllParties.ListMembers() {
 		waitForFilters(b, running.GetParty(id))
-		if *isCold {
-			evictors.Go(func() error { return EvictStore(ctx, storage.GetDirectory(running.GetParty(id).DataDirectory)) })
-		}
 	}
+	evictStores(b, running)
 	time.Sleep(3 * time.Second)
-	party, workload := running.GetParty(syncingParty), Workload{KeyCount: devnet.DefaultKeyCount, HasPayouts: *hasPayouts}
+	party := running.GetParty(syncingParty)
 	readCount, size := readMetric(b, party, "id_index_page_reads_total"), readMetric(b, party, "entries")
 	var tasks sync.WaitGroup
-	for name, run := range map[string]func() (*polling.Summary, error){
-		"old": func() (*polling.Summary, error) {
-			return workload.SendOldRequests(b.Context(), sdk, *oldRequestCount, int(*requestRate/50), *loadDuration)
-		},
-		"monitor": func() (*polling.Summary, error) {
-			return RunMonitors(b.Context(), assert.RequireValue(receipt.ParsePolicy(running.Policy)), *loadDuration)
-		},
-	} {
-		tasks.Go(func() {
-			summary := assert.RequireValue(run())
-			b.Logf("%s: %s", name, summary)
-			if summary.CheckSuccess() != nil {
-				b.Fail()
-			}
-		})
-	}
-	sendFreshRequests(b.Context(), b, running, sdk, *loadDuration)
+	tasks.Go(func() {
+		summary, err := sendOldRequests(b, sdk)
+		checkSummary(b, "old", summary, err)
+	})
+	tasks.Go(func() {
+		summary, err := RunMonitors(b.Context(), assert.RequireValue(receipt.ParsePolicy(running.Policy)), *loadDuration)
+		checkSummary(b, "monitor", summary, err)
+	})
+	sendFreshRequests(b.Context(), b, "", running, sdk, *loadDuration)
 	tasks.Wait()
 	// Each old request also reads a page, which adds 0.02.
 	b.ReportMetric((readMetric(b, party, "id_index_page_reads_total")-readCount)/(readMetric(b, party, "entries")-size), "index-reads/fresh-request")
 
 	start := time.Now()
-	assert.RequireNoError(b, running.GetParty(syncingParty).Replica.Restart())
-	cluster.WaitUntil(b, "the restart", func() error { return running.CheckParty(b.Context(), syncingParty) })
-	b.ReportMetric(time.Since(start).Seconds(), "restart-s")
+	party.Replica.Kill()
+	assert.RequireNoError(b, party.Replica.Start())
+	waitForState(b, "restart-s", start, func() error { return running.CheckParty(b.Context(), syncingParty) })
 	waitForFilters(b, party)
 	b.ReportMetric(time.Since(start).Seconds(), "filters-s")
-	stopEvicting()
-	assert.RequireNoError(b, evictors.Wait())
 }
 
-// BenchmarkRejoin wipes a party under load, while two of its peers send false stored data.
+// waitForState reports the seconds from start until check returns nil. It fails after the time for 10^8 entries at 100 Mbit/s.
+func waitForState(b *testing.B, unit string, start time.Time, check func() error) {
+	ctx, cancel := context.WithTimeout(b.Context(), 30*time.Minute)
+	defer cancel()
+	for err := check(); err != nil; err = check() {
+		if wait.SleepFor(ctx, 50*time.Millisecond) != nil {
+			b.Fatalf("%s: %v", unit, err)
+		}
+	}
+	b.ReportMetric(time.Since(start).Seconds(), unit)
+}
+
+// BenchmarkRejoin wipes a party under load, while two of its peers send false stored data. Two
+// other parties are killed as soon as it counts, so each later answer needs it, for old IDs too.
 func BenchmarkRejoin(b *testing.B) {
 	var forger storeForger
 	forger.isEnabled.Store(true)
 	running := startExtendedCluster(b, func(plan *devnet.PartyPlan) { forger.insertProxies(b, plan) })
-	sdk, party := connectClient(b, running), running.GetParty(syncingParty)
+	sdk, party, killedParties := connectClient(b, running), running.GetParty(syncingParty), protocol.NewPartySet(3, 4)
+	evictStores(b, running)
+	time.Sleep(evictionInterval)
 	wipeParty(b, party)
-	var load sync.WaitGroup
-	defer load.Wait()
-	ctx, stopLoad := context.WithTimeout(b.Context(), cluster.Timeout) // The load writes 2 GB a minute.
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, stopLoad := context.WithCancel(b.Context())
 	defer stopLoad()
-	load.Go(func() { sendFreshRequests(ctx, b, running, sdk, time.Hour) })
+	tasks.Go(func() { sendFreshRequests(ctx, b, "rejoining-", running, sdk, time.Hour) })
 	time.Sleep(2 * time.Second)
 
 	start := time.Now()
 	assert.RequireNoError(b, party.Start())
-	for running.CheckParty(ctx, party.ID) != nil {
-		assert.RequireNoError(b, wait.SleepFor(ctx, 50*time.Millisecond))
+	waitForState(b, "rejoin-s", start, func() error { return running.CheckParty(ctx, party.ID) })
+	stopLoad()
+	tasks.Wait()
+	running.KillParties(killedParties)
+	b.ReportMetric(readMetric(b, party, "fetched_bytes_total")/1e6, "rejoin-MB")
+	tasks.Go(func() {
+		waitForState(b, "indexed-s", start, func() error {
+			return checkReport(b, party, func(report *status.Report) bool { return !report.Storage.IsJoiner })
+		})
+	})
+	tasks.Go(func() { sendFreshRequests(b.Context(), b, "five-", running, sdk, *loadDuration) })
+	summary, err := sendOldRequests(b, sdk)
+	checkSummary(b, "old", summary, err)
+	tasks.Wait()
+
+	running.StartParties(b, killedParties)
+	waitForState(b, "complete-s", start, func() error {
+		return checkReport(b, party, func(report *status.Report) bool { return report.Complete })
+	})
+	b.ReportMetric(readMetric(b, party, "fetched_bytes_total")/1e6, "complete-MB")
+}
+
+func checkReport(b *testing.B, party *devnet.Party, isExpected func(*status.Report) bool) error {
+	report, err := clusterstatus.FetchReport(b.Context(), party.PublicURL, party.ID)
+	if err == nil && !isExpected(report) {
+		return fmt.Errorf("%s reports %+v", party.ID, report.Storage)
 	}
-	b.ReportMetric(time.Since(start).Seconds(), "rejoin-s")
-	for _, name := range []string{"fetched_bytes_total", "entries"} {
-		b.ReportMetric(readMetric(b, party, name), name)
-	}
-	// The load continues while the party fetches old messages.
-	time.Sleep(*loadDuration)
-	b.ReportMetric(float64(assert.RequireValue(clusterstatus.FetchReport(ctx, party.PublicURL, party.ID)).Storage.MissingBlockCount), "missing-blocks")
+	return err
 }

@@ -34,7 +34,8 @@ func findLongestStore(replicas []*config.Replica) (longest string, err error) {
 
 // cloneStore gives all replicas, which are stopped, the store in the directory
 // source, and lets them vote with empty vote logs. The parties share the full segments and
-// the runs and filters as hard links, so damage to one of those affects them all.
+// the filters as hard links, so damage to one of those affects them all. Each has its own runs,
+// because it would otherwise find the pages that another party has just read in the page cache.
 func cloneStore(replicas []*config.Replica, source string) error {
 	for _, party := range replicas {
 		files, err := os.ReadDir(party.DataDirectory)
@@ -62,7 +63,7 @@ func cloneDirectory(source, destination string) error {
 		clone := CopyFile
 		if extension := filepath.Ext(file.Name()); file.IsDir() {
 			clone = cloneDirectory
-		} else if extension == ".run" || extension == ".filter" || extension == ".segment" && i < len(files)-1 {
+		} else if extension == ".filter" || extension == ".segment" && i < len(files)-1 {
 			clone = os.Link
 		}
 		if err := clone(filepath.Join(source, file.Name()), filepath.Join(destination, file.Name())); err != nil {

@@ -22,7 +22,7 @@ func EvictStore(ctx context.Context, storeDirectory string) error {
 	}
 	for ctx.Err() == nil {
 		// Glob fails only for a malformed pattern.
-		paths, _ := filepath.Glob(filepath.Join(storeDirectory, "ids", "*.run"))
+		paths, _ := filepath.Glob(filepath.Join(storeDirectory, "ids*", "*.run"))
 		levels, _ := filepath.Glob(filepath.Join(storeDirectory, "log", "level-*"))
 		for _, level := range levels {
 			segments, _ := filepath.Glob(filepath.Join(level, "*.segment"))
