@@ -74,6 +74,8 @@ func BenchmarkExtend(b *testing.B) {
 	start := time.Now()
 	assert.RequireNoError(b, ExtendLog(b.Context(), *directory, Options{
 		Workload: getWorkload(), RequestCount: *oldRequestCount, RequestsPerEnvelope: 512, EnvelopesPerBlock: 1,
+		// Each party copies the last segment of the chain, so that has only empty blocks.
+		EmptyBlockCount: storage.SegmentSize,
 	}))
 	b.ReportMetric(time.Since(start).Seconds(), "extend-s")
 	var mergers errgroup.Group
