@@ -47,13 +47,16 @@ func (f *fixture) waitForReport(s seat, goal string, isReached func(*status.Repo
 func TestSwitchWaitsUntilJoinerHasLog(t *testing.T) {
 	suite.RequireFull(t)
 	cluster.RunInParallel(t)
-	// The log has enough blocks for a new replica to take a snapshot.
+	// The log has enough blocks for a new replica to take a snapshot, and enough entries to fetch them in the background.
 	options := devnet.Options{KeyCount: 1, Directory: t.TempDir(), BasePort: cluster.ReservePorts(t)}
 	short := cluster.Start(t, options)
 	firstRequest := cluster.NewRequest(0)
 	firstReceipt := short.Sign(t, firstRequest)
 	cluster.RequireNoError(t, short.Stop())
-	extension := largelog.Options{RequestsPerEnvelope: 1, EnvelopesPerBlock: 1, EmptyBlockCount: storage.RetainedBlockCount + storage.SnapshotBlockInterval}
+	extension := largelog.Options{
+		Workload: largelog.Workload{KeyCount: 1}, RequestCount: 300_000, RequestsPerEnvelope: 500, EnvelopesPerBlock: 1,
+		EmptyBlockCount: storage.RetainedBlockCount + storage.SnapshotBlockInterval,
+	}
 	cluster.RequireNoError(t, largelog.ExtendLog(t.Context(), options.Directory, extension))
 	f := startFixtureWithOptions(t, options)
 

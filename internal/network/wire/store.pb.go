@@ -500,8 +500,10 @@ type StoreResponse struct {
 	LastAbsentHeight uint64       `protobuf:"varint,7,opt,name=last_absent_height,json=lastAbsentHeight,proto3" json:"last_absent_height,omitempty"`
 	ArchivedHeight   uint64       `protobuf:"varint,8,opt,name=archived_height,json=archivedHeight,proto3" json:"archived_height,omitempty"`
 	MatchAnswer      *MatchAnswer `protobuf:"bytes,9,opt,name=match_answer,json=matchAnswer,proto3" json:"match_answer,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With the snapshots: the server's request ID index does not cover its whole log yet.
+	IsJoiner      bool `protobuf:"varint,10,opt,name=is_joiner,json=isJoiner,proto3" json:"is_joiner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreResponse) Reset() {
@@ -595,6 +597,13 @@ func (x *StoreResponse) GetMatchAnswer() *MatchAnswer {
 		return x.MatchAnswer
 	}
 	return nil
+}
+
+func (x *StoreResponse) GetIsJoiner() bool {
+	if x != nil {
+		return x.IsJoiner
+	}
+	return false
 }
 
 type Header struct {
@@ -756,7 +765,7 @@ const file_store_proto_rawDesc = "" +
 	"\fOpeningQuery\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\"\xe7\x02\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"\x84\x03\n" +
 	"\rStoreResponse\x127\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x19.custody.v1.SnapshotOfferR\tsnapshots\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x14\n" +
@@ -766,7 +775,9 @@ const file_store_proto_rawDesc = "" +
 	"\x06frames\x18\x06 \x03(\fR\x06frames\x12,\n" +
 	"\x12last_absent_height\x18\a \x01(\x04R\x10lastAbsentHeight\x12'\n" +
 	"\x0farchived_height\x18\b \x01(\x04R\x0earchivedHeight\x12:\n" +
-	"\fmatch_answer\x18\t \x01(\v2\x17.custody.v1.MatchAnswerR\vmatchAnswer\"@\n" +
+	"\fmatch_answer\x18\t \x01(\v2\x17.custody.v1.MatchAnswerR\vmatchAnswer\x12\x1b\n" +
+	"\tis_joiner\x18\n" +
+	" \x01(\bR\bisJoiner\"@\n" +
 	"\x06Header\x12\x14\n" +
 	"\x05block\x18\x01 \x01(\fR\x05block\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\"{\n" +

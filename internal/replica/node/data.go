@@ -128,9 +128,9 @@ func (n *node) runStoreStep(ctx context.Context, step func() error) (isDone bool
 	return err == nil, err
 }
 
-// openCompleteData returns true once n.data is open and its store has all entries of its
-// snapshot. It returns false if ctx ends first.
-func (n *node) openCompleteData(ctx context.Context, identity *transport.Identity) (isOpen bool, err error) {
+// openStartedData returns true once n.data is open and its store can append entries.
+// It returns false if ctx ends first.
+func (n *node) openStartedData(ctx context.Context, identity *transport.Identity) (isOpen bool, err error) {
 	if n.data != nil {
 		return true, nil
 	}
@@ -158,7 +158,7 @@ func (n *node) restoreMachine() (err error) {
 }
 
 // startStore leaves the peers' connections queued if the store is complete. Fetching or
-// indexing its entries can take hours, so it then receives heartbeats and refuses the rest.
+// indexing its entries can take hours before block version 5, so it then receives heartbeats and refuses the rest.
 func (n *node) startStore(ctx context.Context, identity *transport.Identity) error {
 	store := n.data.store
 	if store.GetCounters().IndexedEntryCount >= store.GetSize() {

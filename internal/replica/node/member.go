@@ -32,7 +32,7 @@ func (n *node) runEpoch(ctx context.Context) (transition, error) {
 		n.transfer.Connect(epochCtx, transfer.Peers{Self: configuration.Party, Identity: follower.Identity, Membership: configuration.Membership, Endpoints: configuration.Endpoints})
 	})
 
-	if isOpen, err := n.openCompleteData(epochCtx, follower.Identity); !isOpen {
+	if isOpen, err := n.openStartedData(epochCtx, follower.Identity); !isOpen {
 		return transition{latest: follower.Stop()}, err
 	}
 	listener, err := n.socket.openListener()

@@ -15,8 +15,8 @@ import (
 )
 
 // standBy waits for the next epoch, for a replica whose key no epoch lists yet. Meanwhile it
-// fetches the log, and only then connects its signers to current replicas. A refresh needs
-// every new signer's acknowledgement, so the switch waits until this replica has the log.
+// installs a snapshot, and only then connects its signers to current replicas. A refresh needs
+// every new signer's acknowledgement, so the switch waits until this replica can soon count.
 func (n *node) standBy(ctx context.Context) (transition, error) {
 	configuration := n.configuration
 	membership := configuration.Membership
@@ -52,7 +52,7 @@ func pollEpochs(ctx context.Context, follower *epochs.Follower, configuration *c
 	}
 }
 
-// fetchLog completes the store up to its snapshot, and returns once it has installed a
+// fetchLog starts the store, which fetches the entries of its snapshot, and returns once it has installed a
 // later one or ctx has ended. It enables signers when no later one is far ahead.
 func (n *node) fetchLog(ctx context.Context, signers *forwarder) error {
 	if isOpen, err := n.openData(ctx); !isOpen {
@@ -67,7 +67,7 @@ func (n *node) fetchLog(ctx context.Context, signers *forwarder) error {
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
 		if n.transfer.WaitUntilNear(watchCtx, store) && !signers.isEnabled.Swap(true) {
-			n.logger.Info("the replica has the log; its signers may join the refresh", "height", store.GetHeight(), "tree_size", store.GetSize())
+			n.logger.Info("the replica has a recent snapshot; its signers may join the refresh", "height", store.GetHeight(), "tree_size", store.GetSize())
 		}
 	})
 	watcher.Go(func() {

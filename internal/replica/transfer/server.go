@@ -27,6 +27,7 @@ const (
 
 // Store is the part of storage.Store that is served.
 type Store interface {
+	GetUnindexedPrefix() (size uint64, root [32]byte)
 	ReadHeader(height uint64) (protocol.FinalizedBlock, error)
 	ReadFrames(height uint64) (protocol.FinalizedBlock, [][]byte, error)
 	ExportRecords(requested storage.RecordRange, byteLimit int) [][]byte
@@ -105,6 +106,8 @@ func (s *session) buildResponse(request *wire.StoreRequest, byteLimit int) *wire
 	case *wire.StoreRequest_ListSnapshots:
 		absence := s.store.GetAbsence()
 		response.LastAbsentHeight, response.ArchivedHeight = absence.LastHeight, absence.ArchivedHeight
+		unindexedSize, _ := s.store.GetUnindexedPrefix()
+		response.IsJoiner = unindexedSize > 0
 		for _, info := range s.store.ListSnapshots() {
 			response.Snapshots = append(response.Snapshots, &wire.SnapshotOffer{Height: info.Height, TreeSize: info.TreeSize, ByteCount: info.ByteCount, Digest: info.Digest[:]})
 		}

@@ -78,7 +78,7 @@ func (t *offerTally) recordOffers(party protocol.PartyID, received []*wire.Snaps
 
 // isFarAhead reports whether installing a snapshot is quicker than replaying the blocks
 // up to it, or whether the peers may have archived those.
-func (s *Service) isFarAhead(height, treeSize uint64, store *storage.Store) bool {
+func (s *Service) isFarAhead(height, treeSize uint64, store pendingStore) bool {
 	ownHeight := store.GetHeight()
 	if height >= ownHeight+storage.RetainedBlockCount || height > ownHeight && treeSize >= store.GetSize()+maxReplayEntryDistance {
 		return true
