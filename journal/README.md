@@ -70,6 +70,8 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [A log for years](long-log.md)
 - [A log for ten years: a design](ten-year-log.md)
 - [The store's components, a fixed memory for filters, and a bounded status](store-components.md)
+- [The joiner: counting before the index is complete](joiner.md)
+- [The cost of an index read outside the page cache](cold-index-reads.md)
 - [Filters for the request ID index](id-filters.md)
 - [Keeping the request ID index complete](index-completeness.md)
 - [A test disk that loses unsynced writes](power-loss-tests.md)

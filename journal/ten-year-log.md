@@ -78,18 +78,16 @@ background work, so that none can starve another. A public reader without a perm
 
 ## Rejoining before the index is complete
 
-1. The party installs a snapshot that three peers offer, as today. It does so when it is `RetainedBlockCount` blocks or 2^22 entries behind, or is a pending member. If its own index lacks fewer than 2^24 entries below S, it fetches and indexes those first, as today, and never becomes a joiner.
-   It first records S, and the missing ranges of the log and the chain, in `progress`.
-2. It fetches the entries that its signers need, which the state lists, with their attachments and branches. That is 10 kB for each independent key.
-3. It opens an empty second index, `ids-recent/`, for the entries from S on. The main index `ids/` keeps what it has, [0, E). A further snapshot replaces `ids-recent/` and S, and makes every envelope unresolved.
+1. The party installs a snapshot that three peers offer, as today. It does so when it is `RetainedBlockCount` blocks or 2^22 entries behind, or is a pending member. If its own index lacks fewer than 2^18 entries below S, it fetches and indexes those first, and never becomes a joiner.
+2. It fetches the entries that its signers need when they ask for them, 256 at a time, with their attachments and branches. That is 10 kB for each independent key.
+3. It opens an empty second index, `ids-recent/`, for the entries from S on. That index's manifest is the only record of S. The main index `ids/` keeps what it has, [0, E), and the store may lack any record of [E, S). A further snapshot replaces `ids-recent/` and S, and makes every envelope unresolved.
 4. It applies the blocks above the snapshot and rejoins consensus as today. An envelope's matches are those in `ids-recent/`, and those below S that three peers state.
-5. The backfill extends `ids/` in log order: from the [archive's copy](#the-copy-of-the-index), and then from verified chunks. E counts only entries whose branches, and whose tags or chunks, are local. When E reaches S, the party probes new envelopes in `ids/` instead of asking, and starts answering. It keeps an envelope's tally until it has probed that envelope there.
-   When E reaches the tree size, the writer switches to `ids/` between two blocks and deletes `ids-recent/`. A start that finds E ≥ the snapshot's size deletes it too.
+5. The backfill extends `ids/` in log order: from the [archive's copy](#the-copy-of-the-index), and then from verified chunks. E counts only entries whose branches, and whose tags or chunks, are local. At S it waits for the merges and filters, and then continues to the tree size.
+   There it makes `ids/` the live index, and deletes `ids-recent/`. Only then does the party stop asking and start answering. A start that finds E ≥ the snapshot's size deletes it too.
 
-The two indexes need not share a fingerprint key, so step 3 never waits for the bucket. A probe therefore names the indexes that it has searched, and `ResolveProbe` repeats it if they have changed. An `ids/` whose key is not the catalog's is either extended from chunks or discarded for the copy, whichever fetches less. A party that has lost only `ids/` takes the same path, with S from its own snapshot.
-`ids-recent/` is an ordinary index, so the [same rule](#the-index) bounds its memory and reads however long the backfill takes. It has all of `filter_memory_mib` while E < S, because nothing searches `ids/` then, and half afterwards.
-Four days add 8 GB to it at the average rate, and 600 GB at the peak. Until the switch, a fresh ID can cost one read in each index.
-While E < S, the public lookup of an ID that neither index has gets 503, never 404.
+So exactly one index is searched at any time; [The joiner](joiner.md) says why the first design had two. The indexes need not share a fingerprint key, so a probe names the index of its fingerprints. A party that has lost only `ids/` takes the same path, with S from its own snapshot.
+`ids-recent/` is an ordinary index, so the [same rule](#the-index) bounds its memory and reads however long the backfill takes. Each of the two has half of `filter_memory_mib`.
+Four days add 8 GB to it at the average rate, and 600 GB at the peak. A joiner's public lookup of an ID that it has not logged itself gets 503, never 404.
 
 ### Messages
 
@@ -149,7 +147,7 @@ Let M(e, S) be the matches of envelope e below S. A party is faulty if it lies o
 | Joiners confirm each other | A joiner does not answer, not even from a resolution record that rests on answers. Every answer is first-hand. | three joiners with two liars: no progress and no wrong entry |
 | The epoch ends | Undecided tallies are dropped with the connections, so votes of two epochs never add up. Decided ones stay true for their S by 1. Blocks of an ended epoch are asked of the current members. | one liar in each of two epochs, and a departed one |
 | Retired keys answer a party that has not seen the switch | A departed party counts in its epoch until all members hold the proof, as for snapshots. The joiner asks only under the snapshot's rule of five connected peers. At the switch it also compares its root with the proof's. | the existing forged-epoch tests, with a joiner |
-| The joiner restarts | `progress` has S before the snapshot is installed. Without a valid `progress`, S is the size of the snapshot from which it starts, and `ids-recent/` is discarded. | power loss at each write |
+| The joiner restarts | It keeps `ids-recent/` only if that is complete up to the root of the snapshot from which it starts. Otherwise S is that snapshot's size. | power loss at each write |
 
 **Safety holds for any number of joiners, and liveness for two.** With two faulty parties and j joiners, 5 − j honest parties can answer, and three are needed. So a third joiner counts as faulty, and `custody status`
 says so. Nobody waits for ever: the backfill needs only data, from any one source.
@@ -264,8 +262,7 @@ When the runs other than the bases need more than 7/8 of the budget, the partiti
 The second read is the reserve for a burst that outruns the merges.
 
 That bound is for one key. An upper-case UUID has two, and a cancellation up to nine. All but the canonical key can match only an entry below the activation whose ID is a UUID in another spelling.
-So the store keeps those entries in a third index, `ids-spellings/`, which never grows after it is built, has its filters before all others, and is empty in most clusters. The other keys are searched only there.
-The backfill builds it from the chunks below the activation, and its pairs have their own index segments, `ids/KEY/spellings/`. Until it is built, every key is searched in `ids/`.
+So they are searched only if the index has a pair below the activation. A cluster that was upgraded with requests still pays for them. A third index for those entries [was rejected](joiner.md#other-spellings).
 
 Each partition is merged in turn, so on average it is half full, and a budget for F pairs rewrites the bases once in 1.75 F entries. The smaller merges write each pair about 28 times.
 
@@ -275,10 +272,9 @@ Each partition is merged in turn, so on average it is half full, and a budget fo
 | 8 GiB | 7.2 × 10^9 | 60 | 97 GB | 88 MB/s |
 | 32 GiB | 2.9 × 10^10 | 36 | 58 GB | 53 MB/s |
 
-That is at most 0.04 drive writes a day. Merges of partitions should be paced at 100 MB/s, which they are not yet. Half an hour at the peak is 2.5% of F at 8 GiB, well within the last eighth of the budget. A base has 370 GB, which is also the free space that its merge needs.
+That is at most 0.04 drive writes a day. Merges of partitions are paced at 100 MB/s. Half an hour at the peak is 2.5% of F at 8 GiB, well within the last eighth of the budget. A base has 370 GB, which is also the free space that its merge needs.
 
-**The cost of a read is the open risk.** The peak needs 106,000 random reads of 4 KiB a second, which one NVMe device serves. But a read through the page cache took 33 to 47 µs of CPU time on the measured virtual machine, which would be four of a party's eight cores.
-Direct I/O with one `io_submit` for an envelope should take about 5 µs. Measure that before anything else in this package of work.
+The peak needs 106,000 random reads of 4 KiB a second, which one NVMe device serves. [A read costs 8 µs](cold-index-reads.md) of CPU time, so that takes one of a party's eight cores.
 
 **There is no migration.** The runs stay as they are, and tags are needed only for chunks that are deleted. The first version of this design rebuilt the index with wide pairs; see the rejected options.
 
@@ -314,8 +310,8 @@ Until the first block of version 5 is durable, a party must be able to return to
 | The components, the read path, store options, `filter_memory_mib` and its merge rule, the faster start | at once; no file changes |
 | Uploads, the catalog, reading through the archive, deleting segments of the chain, `resolutions/` | at once; the previous release ignores the new files, and `archived` is still written |
 | Segments of version 2 | with each table's first segment that begins after the activation |
-| `progress` 3 (S, and lists of missing ranges for the log and the chain), `ids-recent/` with manifest 5 (the first covered index), `MatchQuery`, `indexed_size` | with a snapshot of version 3. An older snapshot is installed as today. |
-| `held/` (a record is a chunk's number (8) and its encoding), `old_chunk_count`, rules 1 to 5 of old entries, `log/kept/`, `log/tags/`, `ids-spellings/`, deleting chunks | at the activation |
+| `ids-recent/` with manifest 5 (S and its root), `MatchQuery`, `indexed_size` | with a snapshot of version 3. An older snapshot is installed as today. |
+| `held/` (a record is a chunk's number (8) and its encoding), `old_chunk_count`, rules 1 to 5 of old entries, `log/kept/`, `log/tags/`, deleting chunks | at the activation |
 | Snapshots of version 3, and their heights | after the first block of version 5 |
 
 A **segment of version 2** has the cluster ID (32) after the file header. Its checksums are seeded with the record's number plus the first 8 bytes of SHA-256(cluster ID ‖ table ID). The segment's number alone decides which version is expected, so
@@ -383,7 +379,7 @@ Packages in one row are independent. Each leaves the service working.
 |---|---|---|
 | 1 | **A.** The components and the read path, with segment sizes as options | The existing storage tests pass. |
 | 2 | **B.** `filter_memory_mib`, the merge rule and the cost of a read (`idindex`). **C.** `Bucket`, the archiver and the catalog, for the chain first; this removes `store archive`. **D.** The resolver, resolution records and the mempool's resolved state. **E.** Snapshots of version 3. **F.** Segments of version 2, and the status without a visit of every segment. | B: reads for each fresh ID at three sizes. C: a real S3 server, and a bucket that is slow, absent or lies at each step. D: a replay makes no search. |
-| 3 | **G.** Two indexes with their switch, and `ids-spellings/` (after B). **H.** `MatchQuery` and its tally, in the simulation first (after D). **I.** Held chunks, rules 1 to 5 and the SDK's split (after C and D). | Each trap above has its test. With all buckets stopped, fresh payouts keep their p99. |
+| 3 | **G.** Two indexes with their switch (after B). **H.** `MatchQuery` and its tally, in the simulation first (after D). **I.** Held chunks, rules 1 to 5 and the SDK's split (after C and D). | Each trap above has its test. With all buckets stopped, fresh payouts keep their p99. |
 | 4 | **J.** The joiner: steps 1 to 5, status and runbook (after E, G and H). **K.** Index segments, tags, the restore, and deleting chunks (after C, G and I). | Two other parties are killed as soon as a wiped one has rejoined, and retries and conflicts of the oldest IDs are right. |
 | 5 | The benchmark at 10^6, 10^7 and 10^8 entries, with the index outside the page cache and the budget in proportion | Rejoin time, restart time, memory and p99 are flat. |
 
@@ -392,7 +388,8 @@ Packages in one row are independent. Each leaves the service working.
 | Package | Built | Not built |
 |---|---|---|
 | A | The chain, log, index and snapshots are components, behind the interfaces `verifiable` and `repairable`, which are `Unit` in two parts. The sizes of the chain's segments and its retention are limits that tests lower. | `Reader` and `Source`. Reads are local, and only repairs ask the peers. They come with the first archive that is read through. |
-| B | `filter_memory_mib` and the merge rule | the cost of a read; pacing |
+| B | `filter_memory_mib`, the merge rule, pacing and [cheaper reads](cold-index-reads.md) | |
+| G, J | [The joiner](joiner.md), with its status and its gates | `ids-spellings/` and `progress` 3, which were dropped |
 | F | a status that examines at most 2,048 files | segments of version 2; the saved inventory |
 
 [The first steps](store-components.md) has their measurements.
