@@ -69,20 +69,15 @@ func TestAnswersCountOnlyAfterEnoughPeersHaveConnected(t *testing.T) {
 	requireEqual(t, "proven answers after the fifth connection", len(core.TakeProvenAnswers()), 1)
 }
 
-// The tally ends with the Core of its epoch, so the faulty parties of two epochs never add up.
-func TestRestoredEnvelopeStartsWithoutAnswers(t *testing.T) {
+// A restart, a further snapshot and a new epoch each restore the spooled envelopes into a new Core.
+func TestRestoredEnvelopeGetsNoVoteUntilItIsResolved(t *testing.T) {
 	c := newCluster(t)
-	envelope := c.createEnvelope("submitter", 100)
-	none := matches.Answer{Question: matches.Question{Digest: envelope.Digest}, IsKnown: true}
-	for _, liars := range []protocol.PartySet{protocol.NewPartySet(2, 3), protocol.NewPartySet(4, 5)} {
-		core := newCluster(t).cores[1]
-		requireEqual(t, "Restore", core.Restore(envelope, Resolution{Question: &none.Question}), true)
-		for _, liar := range liars.ListMembers() {
-			core.ReceiveMatchAnswer(liar, none)
-		}
-		requireEqual(t, "proven answers", len(core.TakeProvenAnswers()), 0)
-		requireEqual(t, "verdict", core.CheckPayload(nil, c.createBlock(1, envelope), 2), protocol.BlockPending)
-	}
+	core, envelope := c.cores[1], c.createEnvelope("submitter", 100)
+	block := c.createBlock(1, envelope)
+	requireEqual(t, "Restore", core.Restore(envelope, Resolution{Question: &matches.Question{Digest: envelope.Digest}}), true)
+	requireEqual(t, "verdict before the answers", core.CheckPayload(nil, block, 2), protocol.BlockPending)
+	core.UpdateResolution(envelope.Digest, Resolution{})
+	requireEqual(t, "verdict after them", core.CheckPayload(nil, block, 2), protocol.BlockValid)
 }
 
 func TestUnresolvedEnvelopesTakeNoRoomFromFreshOnes(t *testing.T) {
