@@ -270,9 +270,14 @@ func (r *run) getLoadOptions() loadgen.Options {
 	if r.scenario.usesGateway {
 		target = r.Client
 	}
+	// A private payout is shorter than the other messages, so it replaces none where their size is part of the fault or of a measurement.
+	privateFraction := 0.25
+	if r.scenario.limitsBandwidth || r.profile.assertsLatency || r.profile.sendsPayouts {
+		privateFraction = 0
+	}
 	return loadgen.Options{
 		Target: target, Rate: r.profile.rate, Duration: time.Hour, BatchSize: 1, KeyIDs: keyIDs, MeanMessageSize: messageSize,
-		SendsPayouts:  r.profile.sendsPayouts,
+		SendsPayouts: r.profile.sendsPayouts, PrivateFraction: privateFraction,
 		RetryFraction: 0.01, ConflictFraction: 0.001, Verifier: r.Verifier, VerifyFraction: 0.01, Seed: r.scenarioCount, OnResult: r.recordOutcome,
 	}
 }

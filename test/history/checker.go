@@ -42,6 +42,8 @@ type Config struct {
 	FirstIndex uint64
 	// Limits holds the spending limits in force.
 	Limits []Limit
+	// MaxKeys holds the max-keys of each namespace, by prefix.
+	MaxKeys map[string]int
 	// WorkerCount is the number of verifying goroutines; the default is GOMAXPROCS.
 	WorkerCount int
 }
@@ -90,6 +92,8 @@ type Checker struct {
 	failures map[digest][]failure
 	// sentCancellations holds the request IDs with a cancellation that was not refused.
 	sentCancellations map[digest]bool
+	// creations holds the calls for each derived key, by key ID.
+	creations map[digest]*creation
 	// payments holds what each sent content pays, if there are limits.
 	payments map[digest]payment
 	// releases holds the first share that a signer released for a request ID.
@@ -118,7 +122,7 @@ func New(config Config) (*Checker, error) {
 		},
 		heads: make(map[uint64]observedHead), indexes: make(map[digest]uint64), pages: make(map[uint64]*acknowledgementPage),
 		signatures: make(map[digest]digest), failures: make(map[digest][]failure), releases: make(map[digest]release),
-		sentCancellations: make(map[digest]bool), payments: make(map[digest]payment),
+		creations: make(map[digest]*creation), sentCancellations: make(map[digest]bool), payments: make(map[digest]payment),
 		commitments: make(map[digest]bool), report: Report{ViolationCounts: make(map[Check]int), Counts: make(map[Counter]int)},
 	}
 	for range cmp.Or(config.WorkerCount, runtime.GOMAXPROCS(0)) {

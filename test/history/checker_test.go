@@ -196,7 +196,7 @@ var refusalCases = []testCase{
 }
 
 func TestHistories(t *testing.T) {
-	for _, test := range slices.Concat(receiptCases, signerCases, logCases, refusalCases, cancellationCases, spellingCases, limitCases) {
+	for _, test := range slices.Concat(receiptCases, signerCases, logCases, refusalCases, cancellationCases, spellingCases, limitCases, keyCases) {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, "a", "b")

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -51,8 +52,9 @@ type checkpoint struct {
 
 // checkpointVerifier verifies notes and cosignatures under a policy.
 type checkpointVerifier struct {
-	log     noteKey
-	parties []noteKey
+	log noteKey
+	// seats is never nil.
+	seats atomic.Pointer[seats]
 	// notes and signatures cache results by the SHA-256 hash of the input.
 	notes      *lru.Cache[[32]byte, checkpoint]
 	signatures *lru.Cache[[32]byte, bool]
@@ -62,6 +64,7 @@ type checkpointVerifier struct {
 
 func parsePolicy(policy []byte) (v *checkpointVerifier, err error) {
 	v = new(checkpointVerifier)
+	var parties []noteKey
 	for line := range strings.Lines(string(policy)) {
 		switch fields := strings.Fields(line); {
 		case len(fields) == 3 && fields[0] == "log":
@@ -69,18 +72,19 @@ func parsePolicy(policy []byte) (v *checkpointVerifier, err error) {
 		case len(fields) == 4 && fields[0] == "witness":
 			var key noteKey
 			key, err = parseNoteKey(fields[2], fields[3], cosignerKeyType)
-			if slices.ContainsFunc(v.parties, func(other noteKey) bool { return other.publicKey.Equal(key.publicKey) }) {
+			if slices.ContainsFunc(parties, func(other noteKey) bool { return other.publicKey.Equal(key.publicKey) }) {
 				err = errors.New("the public key occurs twice")
 			}
-			v.parties = append(v.parties, key)
+			parties = append(parties, key)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("policy line %q: %w", line, err)
 		}
 	}
-	if v.log.name == "" || len(v.parties) != partyCount {
-		return nil, fmt.Errorf("policy has log key %q and %d witnesses with a URL, expected a log key and %d", v.log.name, len(v.parties), partyCount)
+	if v.log.name == "" || len(parties) != partyCount {
+		return nil, fmt.Errorf("policy has log key %q and %d witnesses with a URL, expected a log key and %d", v.log.name, len(parties), partyCount)
 	}
+	v.seats.Store(&seats{current: [partyCount]noteKey(parties)})
 	if v.notes, err = lru.New[[32]byte, checkpoint](cacheCapacity); err != nil {
 		return nil, err
 	}
@@ -116,11 +120,14 @@ func (v *checkpointVerifier) verifySignature(key noteKey, message string, signat
 }
 
 func (v *checkpointVerifier) verifyCosignature(party protocol.PartyID, body string, size, timestamp uint64, signature []byte) bool {
-	isValid := v.verifySignature(v.parties[party-1], fmt.Sprintf("cosignature/v1\ntime %d\n%s", timestamp, body), signature)
-	if isValid {
+	message, known := fmt.Sprintf("cosignature/v1\ntime %d\n%s", timestamp, body), v.seats.Load()
+	if v.verifySignature(known.current[party-1], message, signature) {
 		v.cosignedSizes.addCosignature(party, timestamp, size)
+		return true
 	}
-	return isValid
+	// A replaced party keeps cosigning its last tree, so its times say nothing about its successor's.
+	replaced := known.replaced[party-1]
+	return replaced.publicKey != nil && v.verifySignature(replaced, message, signature)
 }
 
 func (v *checkpointVerifier) verifyNote(note []byte) (result checkpoint) {
@@ -150,7 +157,7 @@ func (v *checkpointVerifier) verifyNote(note []byte) (result checkpoint) {
 		if isLineOf(v.log) {
 			isValid = isValid && v.verifySignature(v.log, body, payload[4:])
 			hasLogSignature = hasLogSignature || isValid
-		} else if party := protocol.PartyID(slices.IndexFunc(v.parties, isLineOf) + 1); party != 0 {
+		} else if party := v.seats.Load().findParty(isLineOf); party != 0 {
 			if isValid = isValid && len(payload) > 12 && v.verifyCosignature(party, body, result.size, binary.BigEndian.Uint64(payload[4:]), payload[12:]); isValid {
 				result.cosigners = result.cosigners.With(party)
 			}

@@ -15,6 +15,7 @@ const (
 	genesisEntryType      = 3
 	cancellationEntryType = 6
 	rulesEntryType        = 9
+	rootEntryType         = 10
 	// entryHeaderSize covers the type and timestamp_ms.
 	entryHeaderSize = 9
 )
@@ -67,6 +68,7 @@ func readIDs(input cryptobyte.String, ids ...*cryptobyte.String) bool {
 	return input.Empty()
 }
 
+// parseActivationEntry also reads a root entry, whose ID is a prefix.
 func parseActivationEntry(data []byte) (keyID string, publicKey [32]byte, err error) {
 	input := cryptobyte.String(data)
 	var id cryptobyte.String

@@ -27,7 +27,10 @@ func (c *Checker) RunMonitors(ctx context.Context) {
 	for _, party := range protocol.AllParties.ListMembers() {
 		monitors.Go(func() {
 			var largest treeHead
-			for sleepFor(ctx, pollInterval) {
+			for url := c.getURL(party); sleepFor(ctx, pollInterval); {
+				if current := c.getURL(party); current != url {
+					url, largest = current, treeHead{}
+				}
 				largest = c.pollParty(ctx, party, largest)
 			}
 		})
@@ -82,7 +85,7 @@ func (c *Checker) fetchCheckpoint(ctx context.Context, party protocol.PartyID) (
 }
 
 func (c *Checker) fetchPath(ctx context.Context, party protocol.PartyID, path string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.verifier.parties[party-1].url+path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.getURL(party)+path, nil)
 	if err != nil {
 		return nil, err
 	}

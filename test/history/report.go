@@ -39,9 +39,13 @@ type Counter string
 
 // The counters.
 const (
-	Receipts           Counter = "receipts"
-	FetchedReceipts    Counter = "fetched-receipts"
-	Cancellations      Counter = "cancellations"
+	Receipts        Counter = "receipts"
+	FetchedReceipts Counter = "fetched-receipts"
+	Cancellations   Counter = "cancellations"
+	// CreatedKeys counts the answers with a key, and DerivedKeys the keys in the final log.
+	CreatedKeys        Counter = "created-keys"
+	DerivedKeys        Counter = "derived-keys"
+	KeyRefusals        Counter = "key-refusals"
 	Refusals           Counter = "refusals"
 	LimitRefusals      Counter = "limit-refusals"
 	UnknownOutcomes    Counter = "unknown-outcomes"

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
@@ -18,6 +19,9 @@ type logScan struct {
 	*Checker
 	keys        map[string]*keyState
 	timestampMS uint64
+	clusterID   [32]byte
+	// namespaces is indexed by prefix.
+	namespaces map[string]*namespace
 	// unacknowledged maps the logged request IDs without a receipt to their indexes.
 	unacknowledged map[digest]uint64
 	cancelled      map[digest]bool
@@ -31,7 +35,7 @@ type logScan struct {
 }
 
 func newLogScan(c *Checker) *logScan {
-	return &logScan{Checker: c, keys: make(map[string]*keyState), unacknowledged: make(map[digest]uint64),
+	return &logScan{Checker: c, namespaces: make(map[string]*namespace), keys: make(map[string]*keyState), unacknowledged: make(map[digest]uint64),
 		cancelled: make(map[digest]bool), totals: make(map[Limit]uint64), spellings: make(map[digest][]spelling)}
 }
 
@@ -65,6 +69,11 @@ func (s *logScan) checkEntry(index uint64, data []byte) {
 			s.addViolation(InvalidEntry, "entry %d activates key %q again or is malformed (%v)", index, keyID, err)
 		}
 		s.keys[keyID] = &keyState{publicKey, index}
+		s.checkDerivedKey(index, keyID, publicKey)
+	case genesisEntryType:
+		s.clusterID = sha256.Sum256(data[entryHeaderSize:])
+	case rootEntryType:
+		s.checkRoot(index, data)
 	case rulesEntryType:
 		s.rulesVersion = data[len(data)-1]
 	case cancellationEntryType:
@@ -162,6 +171,7 @@ func (s *logScan) checkRequest(index uint64, entry requestEntry, acknowledged ac
 func (s *logScan) checkRemainingRecords() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.checkKeyRefusals()
 	for id, failures := range s.failures {
 		index, isLogged := s.findIndex(id)
 		var acknowledged acknowledgement
@@ -169,7 +179,7 @@ func (s *logScan) checkRemainingRecords() {
 			acknowledged = s.getAcknowledgement(index)
 		}
 		for _, failed := range failures {
-			if isContradicted(failed, isLogged, s.cancelled[id], s.hasOtherSpelling(failed.requestID), acknowledged) || s.isFalseLimitRefusal(failed) {
+			if isContradicted(failed, isLogged, s.cancelled[id], s.hasOtherSpelling(failed.requestID), acknowledged) || s.isFalseLimitRefusal(failed) || s.isFalseUnknownKey(failed) {
 				s.addViolation(FalseRefusal, "request %q, sent at %s, got %s; logged: %t, index %d, acknowledged: %t at %s",
 					failed.requestID, failed.sentAt, failed.code, isLogged, index, acknowledged.entry != 0, acknowledged.acknowledgedAt)
 			}

@@ -33,7 +33,7 @@ var (
 func (f *fixture) startLoad() (finishLoad func()) {
 	sdk := f.NewClient(f.t, func(c *client.Config) { c.BurstSize = int(*requestRate / 4) })
 	options := loadgen.Options{
-		Target: sdk, Rate: *requestRate, Duration: 30 * time.Minute, BatchSize: 1, MeanMessageSize: 300, RetryFraction: 0.02, VerifyFraction: min(1, 200 / *requestRate),
+		Target: sdk, Rate: *requestRate, Duration: 30 * time.Minute, BatchSize: 1, MeanMessageSize: 300, PrivateFraction: 0.25, RetryFraction: 0.02, VerifyFraction: min(1, 200 / *requestRate),
 		Verifier: receipt.NewUpdatingVerifier(sdk.GetPolicy(), func(*receipt.Policy) *receipt.Policy { return sdk.GetPolicy() }),
 	}
 	for index := range f.Manifest.KeyCount {
