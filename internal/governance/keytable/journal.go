@@ -132,11 +132,22 @@ func (t *Table) markDirty(number Number) *row {
 	return t.getRow(number)
 }
 
+// encodeDirtyKeys calls useBody with the body of each dirty key in journal.body.
+func (t *Table) encodeDirtyKeys(useBody func()) {
+	j := &t.journal
+	for batch := range slices.Chunk(j.dirtyKeys, prefetchBatchSize) {
+		t.prefetchWindows(batch)
+		for _, number := range batch {
+			j.body = t.appendKeyBody(j.body[:0], number)
+			useBody()
+		}
+	}
+}
+
 func (t *Table) flushDirtyKeys() {
 	j := &t.journal
+	t.encodeDirtyKeys(func() { j.addRecord(sweepFactor) })
 	for _, number := range j.dirtyKeys {
-		j.body = t.appendKeyBody(j.body[:0], number)
-		j.addRecord(sweepFactor)
 		j.dirtySet[number/64] = 0
 	}
 	j.dirtyKeys = j.dirtyKeys[:0]
@@ -148,6 +159,9 @@ func (t *Table) sweepKeys() {
 	j := &t.journal
 	for remainingCount := t.Count(); j.owedBytes > 0 && remainingCount > 0; remainingCount-- {
 		number := Number(j.position % onePass)
+		if number%prefetchBatchSize == 0 {
+			t.prefetchRange(number)
+		}
 		// A page that ends within this key's records must outlast the key's next visit.
 		j.position++
 		if int(number)+1 == t.Count() {

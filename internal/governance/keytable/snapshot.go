@@ -29,10 +29,7 @@ func (t *Table) Capture() paged.Snapshot {
 	for _, position := range j.pageEndPositions {
 		header = binary.AppendUvarint(header, uint64(position))
 	}
-	for _, number := range j.dirtyKeys {
-		j.body = t.appendKeyBody(j.body[:0], number)
-		header = appendRecord(header, j.body)
-	}
+	t.encodeDirtyKeys(func() { header = appendRecord(header, j.body) })
 	return paged.Snapshot{Root: header, Pages: slices.Concat(pages, t.publicKeys.ListPages(), j.records.ListPages())}
 }
 

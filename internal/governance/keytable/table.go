@@ -73,9 +73,11 @@ type Table struct {
 	journal          journal
 	// latestMS is the greatest time of any call.
 	latestMS uint64
-	// buffer and buckets are scratch space.
-	buffer  []byte
-	buckets []Bucket
+	// The remaining fields are scratch space.
+	prefetched  []windowNumber
+	prefetchSum uint64
+	buffer      []byte
+	buckets     []Bucket
 }
 
 // New returns an empty table.
@@ -169,27 +171,4 @@ func (t *Table) PublishHeads() {
 		changed.readableHead.Store(changed.head)
 	}
 	t.unpublishedHeads = t.unpublishedHeads[:0]
-}
-
-// Prefetch loads the state of keys, which may be Absent, into the processor's cache. No
-// load of a loop depends on an earlier iteration, so the processor overlaps their misses.
-func (t *Table) Prefetch(numbers []Number) {
-	var sum uint64
-	for _, number := range numbers {
-		if number != Absent {
-			sum += uint64(t.getRow(number).origin) + uint64(t.publicKeys.Get(uint32(number))[0])
-		}
-	}
-	for _, number := range numbers {
-		if number == Absent {
-			continue
-		}
-		loaded := t.getRow(number)
-		if loaded.firstWindow != noWindow {
-			first := t.windows.get(loaded.firstWindow)
-			sum += first.open.LastMS + uint64(first.next)
-		}
-	}
-	// The compiler removes loads whose results are unused.
-	t.buffer = append(t.buffer[:0], byte(sum))
 }
