@@ -29,6 +29,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 ## Keys and signing
 
 - [Key generation](key-generation.md)
+- [Namespaces and derived keys](derived-keys.md)
 - [Nonce safety](nonce-safety.md)
 - [Signing arithmetic](signing-arithmetic.md)
 - [Vector arithmetic](vector-arithmetic.md)
