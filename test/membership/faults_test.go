@@ -34,7 +34,7 @@ func TestChangesUnderFaults(t *testing.T) {
 	}
 	f.CheckLogged(t, protocol.AllParties, receipts)
 	f.checkMonitorFollows(monitor, monitorState)
-	f.checkOfflineVerifiers(receipts)
+	f.checkOfflineVerifiers(t, receipts)
 	f.runCommand("audit", "--policy", f.Manifest.PolicyFile)
 	f.runCommand("governance", "list", "--policy", f.Manifest.PolicyFile)
 }

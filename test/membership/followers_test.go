@@ -54,7 +54,7 @@ func (f *fixture) writeReceipts(receipts []*receipt.Receipt) string {
 }
 
 // checkOfflineVerifiers updates the first policy by itself, and uses it for receipts of all epochs.
-func (f *fixture) checkOfflineVerifiers(receipts []*receipt.Receipt) {
+func (f *fixture) checkOfflineVerifiers(t *testing.T, receipts []*receipt.Receipt) {
 	policyFile, receiptsFile := f.copyFile(f.Manifest.PolicyFile), f.writeReceipts(receipts)
 	if cluster.NewCommand(f.t, "verify", "--policy", policyFile, receiptsFile).Run(f.t).ExitCode == 0 {
 		f.t.Error("the policy of epoch 0 accepts checkpoints after four of its cosigners were replaced")
@@ -69,7 +69,7 @@ func (f *fixture) checkOfflineVerifiers(receipts []*receipt.Receipt) {
 		{"node", filepath.Join(cluster.GetRepositoryRoot(f.t), "examples", "verify-receipts.mjs"), policyFile, receiptsFile},
 		{"tessera-fsck", "--storage_url", policy.LogURL, "--public_key", logKeyFile, "--ui=false"},
 	} {
-		f.t.Run(arguments[0], func(t *testing.T) {
+		t.Run(arguments[0], func(t *testing.T) {
 			if _, err := exec.LookPath(arguments[0]); err != nil {
 				t.Skip(err)
 			}

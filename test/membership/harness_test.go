@@ -34,7 +34,7 @@ type seats [protocol.PartyCount]seat
 
 type fixture struct {
 	*cluster.Cluster
-	t         *testing.T
+	t         testing.TB
 	directory string
 	// genesisFile and policyFile are updated after each change. Those of the manifest never are.
 	genesisFile, policyFile string
@@ -44,11 +44,11 @@ type fixture struct {
 	abandonedSigner         *devnet.Process
 }
 
-func startFixture(t *testing.T, keyCount int) *fixture {
+func startFixture(t testing.TB, keyCount int) *fixture {
 	return startFixtureWithOptions(t, devnet.Options{KeyCount: keyCount, RoundTrip: *roundTrip, Bandwidth: *bandwidth})
 }
 
-func startFixtureWithOptions(t *testing.T, options devnet.Options) *fixture {
+func startFixtureWithOptions(t testing.TB, options devnet.Options) *fixture {
 	f := &fixture{t: t, directory: t.TempDir(), nextPort: cluster.ReservePorts(t)}
 	f.Cluster = cluster.Start(t, options)
 	f.membership, f.genesisFile, f.policyFile = f.Genesis, f.copyFile(f.Manifest.GenesisFile), f.copyFile(f.Manifest.PolicyFile)
