@@ -36,17 +36,21 @@ func allocateBallast() []byte {
 	return make([]byte, ballastSize)
 }
 
-// replicaGCPercent is below the default, because a large live heap is mostly the key table, which has no pointer to scan.
-const replicaGCPercent = 50
+const (
+	// replicaGCPercent is below the default, because a large live heap is mostly the key table, which has no pointer to scan.
+	replicaGCPercent = 25
+	// replicaMinHeapGrowth spaces the collections of a small heap.
+	replicaMinHeapGrowth = 192 << 20
+)
 
-// configureReplicaCollector starts a collection when the heap has grown by ballastSize plus replicaGCPercent
-// of the live heap. The caller keeps the result alive.
+// configureReplicaCollector starts a collection when the heap has grown by replicaMinHeapGrowth plus
+// replicaGCPercent of the live heap. The caller keeps the result alive.
 func configureReplicaCollector() []byte {
 	if hasCollectorSettings() {
 		return nil
 	}
 	debug.SetGCPercent(replicaGCPercent)
-	return make([]byte, ballastSize*100/replicaGCPercent)
+	return make([]byte, replicaMinHeapGrowth*100/replicaGCPercent)
 }
 
 // maintainMemoryLimit sets the runtime's soft memory limit to limit until ctx ends. It raises that
