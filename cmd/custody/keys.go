@@ -71,6 +71,12 @@ func listIndependentKeys(ctx context.Context, log *logclient.Client, checkpoint 
 	if err != nil {
 		return err
 	}
+	// Parties of an earlier version sign no state, and have no namespace.
+	if state, err := log.FetchSignedState(ctx, checkpoint.Size); err == nil {
+		for _, namespace := range state.Listing.Namespaces {
+			fmt.Fprintf(os.Stderr, "The list omits the keys of a namespace; add the argument '%s%s' for those.\n", namespace.Prefix, protocol.NamespaceSuffix)
+		}
+	}
 	return printer.printKeys(keys)
 }
 

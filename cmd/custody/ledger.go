@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/operator/submit"
+	"github.com/purlane/custody/internal/payoutfile"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/verify/audit"
 	"github.com/purlane/custody/internal/verify/logclient"
@@ -35,45 +37,39 @@ func fetchPublicLedger(ctx context.Context, policyPath string) (*publicLedger, e
 	return &publicLedger{ledger, log, checkpoint}, nil
 }
 
-// checkDerivedKey returns an error unless a party proves that the key exists.
-func (l *publicLedger) checkDerivedKey(ctx context.Context, keyID string) error {
-	_, err := l.log.FetchKeyProof(ctx, keyID)
-	if errors.Is(err, logclient.ErrNotFound) {
-		return errors.New("no party has a proof that it exists")
+// checkKeysExist returns an error that names the first few of keyIDs that the log lacks.
+func (l *publicLedger) checkKeysExist(ctx context.Context, keyIDs []string) error {
+	const maxNamedKeys = 20
+	absentIDs, err := l.log.FindAbsentKeys(ctx, l.checkpoint.Size, keyIDs)
+	switch {
+	case len(absentIDs) == 1:
+		return fmt.Errorf("key %q does not exist", absentIDs[0])
+	case len(absentIDs) > 1:
+		return fmt.Errorf("%d keys do not exist, including %q", len(absentIDs), absentIDs[:min(len(absentIDs), maxNamedKeys)])
 	}
 	return err
 }
 
-// maxCheckedDerivedKeys bounds the lookups for one proposal.
-const maxCheckedDerivedKeys = 256
-
-// checkDerivedKeys looks up the derived keys that proposal names, and returns the number that it omits.
-func (l *publicLedger) checkDerivedKeys(ctx context.Context, proposal *governance.Proposal) (omittedCount int, err error) {
-	keyIDs := l.ListDerivedKeyIDs(proposal)
-	checkedCount := min(len(keyIDs), maxCheckedDerivedKeys)
-	for _, keyID := range keyIDs[:checkedCount] {
-		if err := l.checkDerivedKey(ctx, keyID); err != nil {
-			return 0, fmt.Errorf("key %q: %w", keyID, err)
-		}
-	}
-	return len(keyIDs) - checkedCount, nil
-}
-
-func fetchPayoutCheck(ctx context.Context, policyPath, submitterID string) (governance.PayoutCheck, error) {
+// addPayoutChecks makes options check each payout against the public log. The derived keys
+// of a whole file are looked up together, since a file can have one for each row.
+func addPayoutChecks(ctx context.Context, options *payoutfile.ReadOptions, policyPath, submitterID string) error {
 	ledger, err := fetchPublicLedger(ctx, policyPath)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	keys, err := ledger.log.ListKeys(ctx, ledger.checkpoint)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for _, key := range keys {
 		if _, err := ledger.ActivateKey(key.KeyID, [32]byte(key.PublicKey), 0); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return ledger.NewPayoutCheck(submitterID, func(keyID string) error { return ledger.checkDerivedKey(ctx, keyID) })
+	var derivedIDs []string
+	options.CheckAllPayouts = func() error { return ledger.checkKeysExist(ctx, derivedIDs) }
+	options.CheckPayout, err = ledger.NewPayoutCheck(submitterID, func(keyID string) { derivedIDs = append(derivedIDs, strings.Clone(keyID)) })
+	return err
 }
 
 type listGovernanceCommand struct {
@@ -127,9 +123,8 @@ func previewProposal(ctx context.Context, ledger *publicLedger, proposal *govern
 		return "Not checked against the cluster, where one unknown name rejects the whole proposal. Pass --policy to check.", nil
 	}
 	quorum, err := ledger.PreviewProposal(uint64(time.Now().UnixMilli()), proposal)
-	omittedCount := 0
 	if err == nil {
-		omittedCount, err = ledger.checkDerivedKeys(ctx, proposal)
+		err = ledger.checkKeysExist(ctx, ledger.ListDerivedKeyIDs(proposal))
 	}
 	if err == nil && membership != nil {
 		queryCtx, cancel := context.WithTimeout(ctx, decisionQueryTimeout)
@@ -137,9 +132,6 @@ func previewProposal(ctx context.Context, ledger *publicLedger, proposal *govern
 		err = submit.CheckUndecided(queryCtx, membership, proposal)
 	}
 	prefix := fmt.Sprintf("Checked against the log at %d entries", ledger.checkpoint.Size)
-	if omittedCount > 0 {
-		prefix += fmt.Sprintf(", except whether %d of its derived keys exist", omittedCount)
-	}
 	switch {
 	case ctx.Err() != nil:
 		return "", context.Cause(ctx)

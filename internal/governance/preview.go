@@ -11,8 +11,8 @@ type PayoutCheck func(*receipt.Payout) error
 
 // NewPayoutCheck returns a check of payouts that submitterID sends at one time. It
 // charges them to l. An empty submitterID stands for one without restrictions.
-// checkDerivedKey returns an error unless a key of a namespace exists, and is called once for each that does.
-func (l *Ledger) NewPayoutCheck(submitterID string, checkDerivedKey func(keyID string) error) (PayoutCheck, error) {
+// It assumes that every key of a namespace exists, and passes each to addDerivedKey once.
+func (l *Ledger) NewPayoutCheck(submitterID string, addDerivedKey func(keyID string)) (PayoutCheck, error) {
 	submitter := &Submitter{hasAllKeys: true}
 	if submitterID != "" {
 		submitter = l.submitters[submitterID]
@@ -23,9 +23,7 @@ func (l *Ledger) NewPayoutCheck(submitterID string, checkDerivedKey func(keyID s
 	return func(payout *receipt.Payout) error {
 		number, isActive := l.FindActiveKey([]byte(payout.KeyID))
 		if namespace := l.findParent(payout.KeyID); !isActive && namespace != nil {
-			if err := checkDerivedKey(payout.KeyID); err != nil {
-				return fmt.Errorf("key %s: %w", payout.KeyID, err)
-			}
+			addDerivedKey(payout.KeyID)
 			number = l.AddDerivedKey(namespace, []byte(payout.KeyID), [32]byte{}, 0)
 		}
 		if err := l.AuthorizeEntry(receipt.TypeRequest, submitter, number, []byte(payout.RequestID)); err != nil {

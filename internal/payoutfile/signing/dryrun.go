@@ -34,6 +34,11 @@ func PrintMessages(ctx context.Context, path string, options payoutfile.ReadOpti
 	if file.Summary.Objections != nil {
 		return nil, payoutfile.NewRefusal(path, file.Summary.Objections)
 	}
+	if options.CheckAllPayouts != nil {
+		if err := options.CheckAllPayouts(); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
 	writer := bufio.NewWriterSize(output, 256<<10)
 	for row, err := range file.ReadRows() {
 		if err == nil {

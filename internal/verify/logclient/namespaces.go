@@ -7,13 +7,15 @@ import (
 	"fmt"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/purlane/custody/internal/crypto/derive"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 )
 
-// readAheadPages is the number of pages of a namespace's keys that are in flight.
-const readAheadPages = 8
+// readAheadPages is the number of pages of keys or heads that are in flight.
+const readAheadPages = 16
 
 // Namespace is a namespace whose root entry is verified.
 type Namespace struct {
@@ -77,7 +79,7 @@ func (c *Client) VisitDerivedKeyIDs(ctx context.Context, size uint64, prefix str
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var pending []func() ([]ListedKey, error)
-	// The window grows with each full page, so a short list costs one request to each party.
+	// The window grows with each full page, so a short list costs one page.
 	for pageCount := 0; ; pageCount, pending = pageCount+1, pending[1:] {
 		for len(pending) <= min(pageCount, readAheadPages-1) {
 			path := fmt.Sprintf("/derived-keys/%d/%s?offset=%d", size, escapeID(prefix), (pageCount+len(pending))*keysPerPage)
@@ -95,12 +97,58 @@ func (c *Client) VisitDerivedKeyIDs(ctx context.Context, size uint64, prefix str
 	}
 }
 
+// fetchAgreedKeyPage asks three parties, and all of them unless those agree.
 func (c *Client) fetchAgreedKeyPage(ctx context.Context, path string) ([]ListedKey, error) {
-	answers := fetchFromAll(ctx, c, func(ctx context.Context, source *party) ([]ListedKey, error) {
+	fetchPage := func(ctx context.Context, source *party) ([]ListedKey, error) {
 		page, err := fetchWhenPublished[keyPage](ctx, c, source, path)
 		return page.Keys, err
-	})
-	return selectList(c.policy, "key", answers, isSameKey)
+	}
+	sources := c.orderParties(Sources{})
+	answers := make([]Answer[[]ListedKey], min(len(sources), protocol.WeakQuorum))
+	var requests sync.WaitGroup
+	for i := range answers {
+		requests.Go(func() {
+			if answers[i].Value, answers[i].Err = fetchPage(ctx, sources[i]); answers[i].Err != nil && ctx.Err() == nil {
+				sources[i].recordFailure()
+			}
+		})
+	}
+	requests.Wait()
+	if page, err := selectList(c.policy, "key", answers, isSameKey); err == nil {
+		return page, nil
+	}
+	return selectList(c.policy, "key", fetchFromAll(ctx, c, fetchPage), isSameKey)
+}
+
+// FindAbsentKeys returns those of keyIDs that three parties, of which one is honest, report as not active below size.
+func (c *Client) FindAbsentKeys(ctx context.Context, size uint64, keyIDs []string) (absentIDs []string, err error) {
+	isAbsent := make([]bool, len(keyIDs))
+	requests, ctx := errgroup.WithContext(ctx)
+	requests.SetLimit(readAheadPages)
+	for first := 0; first < len(keyIDs); first += protocol.MaxHeadsPerRequest {
+		requests.Go(func() error {
+			part := keyIDs[first:min(first+protocol.MaxHeadsPerRequest, len(keyIDs))]
+			answers := c.FetchHeads(ctx, size, part)
+			for position, keyID := range part {
+				// The parties report no head for a key with very many later entries, but they prove it.
+				if headIndex, _, isAgreed := FindAgreedHead(answers, position); isAgreed {
+					isAbsent[first+position] = headIndex == 0
+				} else if err := c.ProveKeyName(ctx, keyID); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	if err := requests.Wait(); err != nil {
+		return nil, err
+	}
+	for position, keyID := range keyIDs {
+		if isAbsent[position] {
+			absentIDs = append(absentIDs, keyID)
+		}
+	}
+	return absentIDs, nil
 }
 
 // VisitDerivedKeys is VisitDerivedKeyIDs with the public keys, which it derives from the proven root.

@@ -3,6 +3,7 @@ package logclient
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -16,20 +17,29 @@ import (
 //
 // If no three agree, as parties of an earlier version cannot, it verifies every proposal instead.
 func (c *Client) FetchPublicState(ctx context.Context, checkpoint receipt.Checkpoint) (*governance.PublicState, error) {
+	state, err := c.FetchSignedState(ctx, checkpoint.Size)
+	if _, isUnknown := errors.AsType[*protocol.UnknownRulesError](err); err == nil || isUnknown {
+		return state, err
+	}
+	ledger, err := c.FetchLedger(ctx, checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	return ledger.GetPermissions().BuildState(), nil
+}
+
+// FetchSignedState is FetchPublicState, but fails instead of reading the proposals.
+func (c *Client) FetchSignedState(ctx context.Context, size uint64) (*governance.PublicState, error) {
 	answers := fetchFromAll(ctx, c, func(ctx context.Context, source *party) ([]json.RawMessage, error) {
-		statement, err := fetchWhenPublished[governance.Statement](ctx, c, source, fmt.Sprintf("/proposals/%d?view=state", checkpoint.Size))
-		if err == nil && !statement.IsSignedBy(c.policy.Witnesses[source.witness].Key.PublicKey, c.policy.Log.Name, checkpoint.Size) {
-			err = fmt.Errorf("%w: the state of size %d lacks the party's signature", ErrInvalid, checkpoint.Size)
+		statement, err := fetchWhenPublished[governance.Statement](ctx, c, source, fmt.Sprintf("/proposals/%d?view=state", size))
+		if err == nil && !statement.IsSignedBy(c.policy.Witnesses[source.witness].Key.PublicKey, c.policy.Log.Name, size) {
+			err = fmt.Errorf("%w: the state of size %d lacks the party's signature", ErrInvalid, size)
 		}
 		return []json.RawMessage{statement.State}, err
 	})
 	agreed, err := selectList(c.policy, "state", answers, slices.Equal)
 	if err != nil {
-		ledger, err := c.FetchLedger(ctx, checkpoint)
-		if err != nil {
-			return nil, err
-		}
-		return ledger.GetPermissions().BuildState(), nil
+		return nil, err
 	}
 	state := new(governance.PublicState)
 	if err := json.Unmarshal(agreed[0], state); err != nil {
