@@ -12,24 +12,42 @@ function check(condition, message) {
 export class QuorumError extends Error {}
 
 const encodeText = (text) => new TextEncoder().encode(text);
-const decodeLatin1 = (bytes) => Array.from(bytes, (byte) => String.fromCharCode(byte)).join("");
+const decodeLatin1 = (bytes) => bytes.reduce((text, byte) => text + String.fromCharCode(byte), "");
 export const encodeHex = (bytes) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
 const areEqual = (left, right) => left.length === right.length && left.every((byte, i) => byte === right[i]);
 export const readUint64 = (bytes, offset) => new DataView(bytes.buffer, bytes.byteOffset, bytes.length).getBigUint64(offset);
 
+export const encodeBase64 = (bytes) => btoa(decodeLatin1(bytes));
+
 export function decodeBase64(text) {
   const binary = atob(text);
   check(btoa(binary) === text, "base64 is not canonical");
-  return Uint8Array.from(binary, (character) => character.charCodeAt(0));
+  const bytes = new Uint8Array(binary.length);
+  for (let i = 0; i < bytes.length; i++) bytes[i] = binary.charCodeAt(i);
+  return bytes;
 }
 
 async function computeHash(...parts) {
-  return new Uint8Array(await crypto.subtle.digest("SHA-256", Uint8Array.from(parts.flatMap((part) => [...part]))));
+  const input = new Uint8Array(parts.reduce((size, part) => size + part.length, 0));
+  parts.reduce((offset, part) => (input.set(part, offset), offset + part.length), 0);
+  return new Uint8Array(await crypto.subtle.digest("SHA-256", input));
 }
 
+// Returns compute with a cache of its last results, by the text of its argument. Each call of
+// WebCrypto is slow, and the receipts of one batch share their checkpoint, their key and most of their path.
+function cacheResults(maxCount, compute) {
+  const results = new Map();
+  return (text) => {
+    if (results.has(text)) return results.get(text);
+    if (results.size >= maxCount) results.clear();
+    return results.set(text, compute(text)).get(text);
+  };
+}
+
+const importKey = cacheResults(4096, (text) => crypto.subtle.importKey("raw", decodeBase64(text), "Ed25519", false, ["verify"]));
+
 async function verifySignature(publicKey, message, signature) {
-  const key = await crypto.subtle.importKey("raw", publicKey, "Ed25519", false, ["verify"]);
-  return crypto.subtle.verify("Ed25519", key, signature, message);
+  return crypto.subtle.verify("Ed25519", await importKey(encodeBase64(publicKey)), signature, message);
 }
 
 async function parseKey(text, expectedType) {
@@ -55,14 +73,16 @@ export async function parsePolicy(text) {
   const witnesses = await Promise.all(findLines("witness").filter(([, name]) => members.includes(name)).map(parseWitness));
   check(new Set(members).size === members.length, "the group repeats a member");
   check(new Set(witnesses.flat().map((key) => encodeHex(key.publicKey))).size === witnesses.flat().length, "the policy repeats a key");
-  return { log: await parseKey(logs[0][1], 1), witnesses, threshold: Number(threshold), verifiedNotes: new Map() };
+  const policy = { log: await parseKey(logs[0][1], 1), witnesses, threshold: Number(threshold) };
+  return { ...policy, verifyNote: cacheResults(maxVerifiedNotes, (note) => verifyNote(policy, note)) };
 }
 
 const maxVerifiedNotes = 256, maxNoteSize = 128 << 10, maxNoteSignatures = 64;
 
 // Returns {size, root, cosignerCount} if the signed note satisfies the policy.
-export async function verifyCheckpoint(policy, note) {
-  if (policy.verifiedNotes.has(note)) return policy.verifiedNotes.get(note);
+export const verifyCheckpoint = (policy, note) => policy.verifyNote(note);
+
+async function verifyNote(policy, note) {
   check(encodeText(note).length <= maxNoteSize, `checkpoint exceeds ${maxNoteSize} bytes`);
   const match = note.match(/^(([^\n]+)\n(0|[1-9]\d*)\n(\S{44})\n)\n((?:— [^\p{White_Space}+]+ \S+\n)+)$/u);
   check(match && !/[\0-\x09\x0b-\x1f]/.test(note), "checkpoint is malformed");
@@ -96,22 +116,27 @@ export async function verifyCheckpoint(policy, note) {
     throw new QuorumError(`checkpoint has ${cosigners.size} cosigners, expected ${policy.threshold}; ` +
       "the policy may be out of date after a change of membership: run `custody setup update --policy FILE`");
   }
-  const checkpoint = { size: BigInt(size), root: decodeBase64(root), cosignerCount: cosigners.size };
-  if (policy.verifiedNotes.size >= maxVerifiedNotes) policy.verifiedNotes.clear();
-  policy.verifiedNotes.set(note, checkpoint);
-  return checkpoint;
+  return { size: BigInt(size), root: decodeBase64(root), cosignerCount: cosigners.size };
 }
 
+// Takes two hashes in base64, separated by a space.
+const hashChildren = cacheResults(16384, async (text) => {
+  const children = text.split(" ").map(decodeBase64);
+  check(children.every((child) => child.length === 32), "inclusion proof has a hash of a wrong size");
+  return encodeBase64(await computeHash([1], ...children));
+});
+
+// The hashes of path are in base64.
 async function verifyInclusion(entry, index, path, { size, root }) {
   check(index < size, "index is outside the tree");
-  let node = await computeHash([0], entry);
+  let node = encodeBase64(await computeHash([0], entry));
   for (let lastIndex = size - 1n; lastIndex > 0n; index >>= 1n, lastIndex >>= 1n) {
     // The last node of a level has no sibling if its index is even.
     if (index % 2n === 0n && index === lastIndex) continue;
     check(path.length > 0, "inclusion proof is too short");
-    node = await (index % 2n === 1n ? computeHash([1], path.shift(), node) : computeHash([1], node, path.shift()));
+    node = await hashChildren(index % 2n === 1n ? `${path.shift()} ${node}` : `${node} ${path.shift()}`);
   }
-  check(path.length === 0 && areEqual(node, root), "inclusion proof does not match the checkpoint");
+  check(path.length === 0 && node === encodeBase64(root), "inclusion proof does not match the checkpoint");
 }
 
 async function verifyProof(policy, entry, proof) {
@@ -120,7 +145,7 @@ async function verifyProof(policy, entry, proof) {
   const [, extra = "", index, hashLines, note] = match;
   decodeBase64(extra);
   const checkpoint = await verifyCheckpoint(policy, note);
-  await verifyInclusion(entry, BigInt(index), hashLines.split("\n").slice(0, -1).map(decodeBase64), checkpoint);
+  await verifyInclusion(entry, BigInt(index), hashLines.split("\n").slice(0, -1), checkpoint);
   return { index: BigInt(index), checkpoint };
 }
 
@@ -285,4 +310,12 @@ async function verifyFields(policy, fields) {
   const payout = parsePayout(message);
   check(!payout || (payout.request_id === logged.requestID && payout.key_id === logged.keyID), "payout names another request_id or key_id than its entry");
   return { kind: "receipt", ...logged, payout: hasInstruction ? await openInstruction(payout, fields) : payout };
+}
+
+// Verifies a key from POST /v1/keys: its entry is in the log, and activates that public key under that ID.
+export async function verifyKey(policy, key) {
+  const entry = decodeBase64(key.entry);
+  await verifyProof(policy, entry, key.proof);
+  check(entry[0] === 2 && entry.length >= 42 + entry[41], "entry is no activation");
+  check(areEqual(entry.subarray(9, 41), decodeBase64(key.public_key)) && decodeLatin1(entry.subarray(42, 42 + entry[41])) === key.key_id, "entry activates another key");
 }

@@ -49,6 +49,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Profiles, and rules instead of cases for payout files](payout-profiles.md)
 - [Payouts that the parties cannot read](private-payouts.md)
 - [ISO 20022 in and out](iso20022.md)
+- [Clients in TypeScript and Python](language-clients.md)
 - [Paying once: the bank's ledger](paying-once.md)
 - [Spellings of a UUID](uuid-spellings.md)
 - [Cancellation and ordered lookups](cancellation.md)

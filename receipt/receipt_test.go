@@ -4,10 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -127,39 +123,6 @@ func TestVerifierChecksEveryField(t *testing.T) {
 	}
 	for _, test := range f.listInvalidReceipts(t) {
 		checkError(t, test.name, verifier.Verify(test.Receipt), test.expectedError)
-	}
-}
-
-func TestJavaScriptExampleAgreesWithVerifier(t *testing.T) {
-	if _, err := exec.LookPath("node"); err != nil {
-		t.Skip("node is not installed")
-	}
-	f, directory := newFixture(t), t.TempDir()
-	runExample := func(receipts []byte) (output string, err error) {
-		for name, content := range map[string][]byte{"policy": f.PolicyText, "receipts": receipts} {
-			if err := os.WriteFile(filepath.Join(directory, name), content, 0o600); err != nil {
-				t.Fatal(err)
-			}
-		}
-		combined, err := exec.Command("node", "../examples/verify-receipts.mjs", filepath.Join(directory, "policy"), filepath.Join(directory, "receipts")).CombinedOutput()
-		return string(combined), err
-	}
-	valid := []byte("\ufeff")
-	for _, r := range f.listValidReceipts() {
-		valid = append(r.AppendJSON(valid), "\r\n\r\n"...)
-	}
-	if output, err := runExample(valid); err != nil || output != "4 of 4 receipts are valid\n" {
-		t.Errorf("valid receipts: got error %v and output %q", err, output)
-	}
-	if output, err := runExample(nil); err == nil {
-		t.Errorf("empty file: got output %q, expected a failure", output)
-	}
-	mixed, tests := valid, f.listInvalidReceipts(t)
-	for _, test := range tests {
-		mixed = append(test.AppendJSON(mixed), '\n')
-	}
-	if output, err := runExample(mixed); err == nil || !strings.Contains(output, fmt.Sprintf("4 of %d receipts are valid", 4+len(tests))) {
-		t.Errorf("invalid receipts: got error %v and output %s", err, output)
 	}
 }
 

@@ -15,4 +15,4 @@ are one name in Go. Before the fix it judged 16 of the test's 25 lines different
 
 **Cost.** None.
 
-**Test.** `TestBothVerifiersJudgeAlteredProofs` in `internal/verify/receiptfile` gives one file to both, with each limit met and exceeded.
+**Test.** `TestAllVerifiersJudgeAlteredProofs` in `internal/verify/receiptfile` gives one file to both, with each limit met and exceeded.

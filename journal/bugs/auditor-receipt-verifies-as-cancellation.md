@@ -14,4 +14,4 @@ distinct types, so it never had the mistake.
 
 **Cost.** None.
 
-**Test.** Two lines of `TestBothVerifiersJudgePayoutsAndCancellations` in `internal/verify/receiptfile`, which both verifiers accepted before.
+**Test.** Two lines of `TestAllVerifiersJudgePayoutsAndCancellations` in `internal/verify/receiptfile`, which both verifiers accepted before.

@@ -12,4 +12,4 @@ Status: fixed. Rank 2.
 
 **Cost.** None.
 
-**Test.** `TestJavaScriptExampleRefusesRepeatedMembersKeysAndBanks` failed without the fix.
+**Test.** `TestOtherVerifiersRefuseRepeatedMembersKeysAndBanks` failed without the fix.

@@ -12,4 +12,4 @@ Status: fixed. Rank 2.
 
 **Cost.** None.
 
-**Test.** `TestBothVerifiersReadUTF16` in internal/verify/receiptfile failed for JavaScript before the fix.
+**Test.** `TestAllVerifiersReadUTF16` in internal/verify/receiptfile failed for JavaScript before the fix.

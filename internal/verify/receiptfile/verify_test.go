@@ -21,10 +21,11 @@ import (
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/payoutcases"
+	"github.com/purlane/custody/test/suite"
 )
 
 // Every line has a valid proof, as in a log whose replicas accepted any message.
-func TestBothVerifiersJudgePayoutsAndCancellations(t *testing.T) {
+func TestAllVerifiersJudgePayoutsAndCancellations(t *testing.T) {
 	cluster := logtest.NewCluster(t)
 	log, cases := cluster.NewLog(), payoutcases.ListCases()
 	firstIndex := log.GetSize()
@@ -110,7 +111,7 @@ func TestBothVerifiersJudgePayoutsAndCancellations(t *testing.T) {
 }
 
 // Anybody can alter the parts of a receipt's line that no signature covers.
-func TestBothVerifiersJudgeAlteredProofs(t *testing.T) {
+func TestAllVerifiersJudgeAlteredProofs(t *testing.T) {
 	cluster := logtest.NewCluster(t)
 	line := string(cluster.NewLog().ExtendTo(300, "a").Publish().CreateReceipt(200).AppendJSON(nil))
 	addExtra := func(text string) string { return strings.Replace(line, `@v1\n`, `@v1\n`+text+`\n`, 1) }
@@ -150,7 +151,7 @@ func TestBothVerifiersJudgeAlteredProofs(t *testing.T) {
 	}
 }
 
-func TestBothVerifiersReadUTF16(t *testing.T) {
+func TestAllVerifiersReadUTF16(t *testing.T) {
 	cluster := logtest.NewCluster(t)
 	line := string(cluster.NewLog().ExtendTo(300, "a").Publish().CreateReceipt(200).AppendJSON(nil))
 	// The valid lines exceed one read of the file.
@@ -189,16 +190,25 @@ func listVerifiers(t *testing.T, cluster *logtest.Cluster, content string) map[s
 			return payouts.String(), failures.String()
 		},
 		"JavaScript": func(t *testing.T, flags ...string) (string, string) {
-			command := exec.Command("node", append([]string{"../../../examples/verify-receipts.mjs", policyPath, path}, flags...)...)
-			if command.Err != nil {
-				t.Skip(command.Err)
-			}
-			var payouts, failures strings.Builder
-			command.Stdout, command.Stderr = &payouts, &failures
-			assert.CheckErrorText(t, command.Run(), "exit status 1")
-			return payouts.String(), failures.String()
+			return runCommand(t, exec.Command("node", append([]string{"../../../examples/verify-receipts.mjs", policyPath, path}, flags...)...))
+		},
+		"Python": func(t *testing.T, flags ...string) (string, string) {
+			suite.RequirePythonModule(t, "cryptography")
+			command := exec.Command("python3", append([]string{"-B", "-m", "custody_client", policyPath, path}, flags...)...)
+			command.Dir = "../../../clients/python"
+			return runCommand(t, command)
 		},
 	}
+}
+
+func runCommand(t *testing.T, command *exec.Cmd) (payouts, failures string) {
+	if command.Err != nil {
+		t.Skip(command.Err)
+	}
+	var stdout, stderr strings.Builder
+	command.Stdout, command.Stderr = &stdout, &stderr
+	assert.CheckErrorText(t, command.Run(), "exit status 1")
+	return stdout.String(), stderr.String()
 }
 
 func checkFailedLines(t *testing.T, failures string, expectedLines ...int) {
@@ -212,7 +222,7 @@ func checkFailedLines(t *testing.T, failures string, expectedLines ...int) {
 	}
 }
 
-func TestBothVerifiersCheckBankDateAndReplacements(t *testing.T) {
+func TestAllVerifiersCheckBankDateAndReplacements(t *testing.T) {
 	cluster := logtest.NewCluster(t)
 	log := cluster.NewLog()
 	firstIndex := log.GetSize()

@@ -1,0 +1,105 @@
+"""The client of the gateway."""
+
+import json
+import ssl
+from collections.abc import Mapping, Sequence
+from concurrent.futures import Future
+from dataclasses import replace
+from typing import cast
+from urllib.parse import quote
+
+from .batcher import Batcher, BatcherOptions, Result
+from .encoding import encode_base64
+from .errors import CustodyError, check_condition
+from .models import CancelResult, Key, Payout, Receipt
+from .transport import Transport, parse_problem
+from .verifier import Verifier
+
+MAX_BATCH_SIZE = 1000
+
+
+class CustodyClient:
+    """Calls a gateway. Share one client: it merges concurrent calls into batches, and retries each with the same ID.
+
+    Each method returns a future at once. Call its result method, or await asyncio.wrap_future of it.
+    A future fails with a CustodyError. After the code "unavailable", repeat the same call.
+
+    url is the gateway, or several gateways of one submitter. token is the content of the gateway's token file.
+    Without a verifier, the client trusts the gateway's verification. No attempt starts more than retry_timeout
+    seconds after the call. The two maximums apply to each method, and a request beyond the second gets "overloaded".
+    """
+
+    def __init__(
+        self,
+        url: str | Sequence[str],
+        token: str,
+        *,
+        verifier: Verifier | None = None,
+        tls_context: ssl.SSLContext | None = None,
+        retry_timeout: float = 30,
+        max_concurrent_calls: int = 16,
+        max_pending_requests: int = 100_000,
+    ) -> None:
+        options = BatcherOptions(MAX_BATCH_SIZE, max_concurrent_calls, max_pending_requests, retry_timeout)
+        if not (retry_timeout > 0 and max_concurrent_calls > 0 and max_pending_requests > 0):
+            raise ValueError(f"expected positive limits, got {options}")
+        transport = Transport([url] if isinstance(url, str) else url, token, tls_context)
+
+        def create_batcher(path: str, list_name: str, result_name: str) -> Batcher[Result]:
+            def send_batch(requests: list[str]) -> list[Result | CustodyError]:
+                response = transport.send_call(path, f'{{"{list_name}":[{",".join(requests)}]}}')
+                results = cast(dict[str, list[dict[str, Result]]], response)["results"]
+                if len(results) != len(requests):
+                    raise CustodyError("unavailable", f"the response has {len(results)} results, expected {len(requests)}")
+                return [result.get(result_name) or parse_problem(result.get("error"), "a result is malformed") for result in results]
+
+            return Batcher(options, True, send_batch)
+
+        self._verifier = verifier
+        self._payouts: Batcher[Receipt] = create_batcher("/v1/payouts", "payouts", "receipt")
+        self._messages: Batcher[Receipt] = create_batcher("/v1/sign-batch", "requests", "receipt")
+        self._keys: Batcher[Key] = create_batcher("/v1/keys", "key_ids", "key")
+        single = replace(options, max_batch_size=1)
+        self._lookups = Batcher[Receipt](single, False, lambda paths: [cast(Receipt, transport.send_call(f"/v1/receipts/{paths[0]}"))])
+        self._cancellations = Batcher[CancelResult](single, True, lambda bodies: [cast(CancelResult, transport.send_call("/v1/cancel", bodies[0]))])
+
+    def sign_payout(self, payout: Payout) -> Future[Receipt]:
+        """Signs a private payout. The same fields give a receipt for the same log entry, so repeating the call pays nothing twice."""
+        expected = {"request_id": payout.get("request_id"), "key_id": payout.get("key_id")}
+        return self._payouts.submit_request(json.dumps(payout), lambda receipt: self._check_answer(receipt, expected, "instruction"))
+
+    def sign_message(self, request_id: str, key_id: str, message: bytes) -> Future[Receipt]:
+        """Signs bytes, which every party can read."""
+        request = {"request_id": request_id, "key_id": key_id, "message": encode_base64(message)}
+        return self._messages.submit_request(json.dumps(request), lambda receipt: self._check_answer(receipt, request, "signature"))
+
+    def get_receipt(self, request_id: str) -> Future[Receipt]:
+        """Returns the receipt of a logged request, without its instruction. "not_found" does not mean that it never will be logged."""
+        return self._lookups.submit_request(quote(request_id, safe=""), lambda receipt: self._check_answer(receipt, {"request_id": request_id}, "signature"))
+
+    def cancel_request(self, request_id: str, key_id: str) -> Future[CancelResult]:
+        """Makes sure that an ID is never signed, unless it is logged already. Only a cancellation permits a fresh ID for the same debt."""
+
+        def check_result(result: CancelResult) -> None:
+            check_condition(len(result) == 1, "expected either a cancellation or a receipt")
+            if "receipt" in result:
+                self._check_answer(result["receipt"], {"request_id": request_id}, "signature")
+            else:
+                self._check_answer(result["cancellation"], {"request_id": request_id, "signature": None}, "entry")
+
+        return self._cancellations.submit_request(json.dumps({"request_id": request_id, "key_id": key_id}), check_result)
+
+    def create_key(self, key_id: str) -> Future[Key]:
+        """Creates a key in one of the submitter's namespaces, or returns it if it exists."""
+
+        def check_key(key: Key) -> None:
+            check_condition(key["key_id"] == key_id, "it is that of another request")
+            if self._verifier:
+                self._verifier.verify_key(key)
+
+        return self._keys.submit_request(json.dumps(key_id), check_key)
+
+    def _check_answer(self, answer: Mapping[str, object], expected: Mapping[str, object], required_name: str) -> None:
+        check_condition(required_name in answer and all(answer.get(name) == value for name, value in expected.items()), "it is that of another request")
+        if self._verifier:
+            self._verifier.verify_receipt(answer)

@@ -1,0 +1,108 @@
+"""The canonical forms of a payout's message and instruction."""
+
+import re
+from datetime import date
+from hashlib import sha256
+
+from .encoding import WHITE_SPACE, decode_base64, format_object, match_syntax, parse_object, require_strings
+from .errors import VerificationError, check_condition
+from .models import OptionalPayoutFields
+
+MAX_INSTRUCTION_SIZE = 8192
+SALT_SIZE = 16
+
+OPTIONAL_MEMBERS = {"account", "executing_bank", "pay_by", "replaces"}
+PAYOUT_MEMBERS = {"amount", "beneficiary", "currency", "key_id", "reference", "request_id", "type"}
+PRIVATE_MEMBERS = {"amount", "blinding_id", "currency", "executing_bank", "instruction_hash", "key_id", "request_id", "type"}
+OPTIONAL_PRIVATE_MEMBERS = {"pay_by", "replaces"}
+INSTRUCTION_MEMBERS = {"account", "beneficiary", "debtor_account", "debtor_name", "reference", "scheme"}
+OPTIONAL_INSTRUCTION_MEMBERS = set(OptionalPayoutFields.__annotations__) - OPTIONAL_PRIVATE_MEMBERS
+
+# The table is part of the message format, and does not follow changes of ISO 4217.
+DECIMALS_BY_CURRENCY = {
+    currency: decimals
+    for decimals, currencies in {0: "BIF CLP DJF GNF ISK JPY KMF KRW PYG RWF UGX UYI VND VUV XAF XOF XPF", 3: "BHD IQD JOD KWD LYD OMR TND", 4: "CLF UYW"}.items()
+    for currency in currencies.split()
+}
+
+
+def _build_lenient_pattern(text: str) -> str:
+    """Matches text in either letter case, with any character escaped."""
+    pattern = ""
+    for character in text:
+        escape = "" if character == "u" else r"\\?"
+        pattern += rf"(?:{escape}{character}|\\(?:u00|x)(?:{ord(character):x}|{ord(character.upper()):x}))"
+    return pattern
+
+
+# Matches if a JSON parser, however lenient, could find a payout's type in the visible ASCII of a message.
+PAYOUT_TYPE_SYNTAX = re.compile(
+    _build_lenient_pattern("type") + r"""(?:[:=>]*["']["':=>]*|["':=>]*(?=[/#]|\\[^"]).*)""" + _build_lenient_pattern("custody/payout/"), re.IGNORECASE
+)
+INVISIBLE_BYTES = bytes(byte for byte in range(256) if not ord("!") <= byte <= ord("~"))
+FORBIDDEN_CHARACTER_SYNTAX = re.compile("[\x00-\x08\x0b-\x1f\x7f-\x9f\ufffd\ud800-\udfff]")
+AMOUNT_SYNTAX = re.compile(r"(0|[1-9][0-9]*)(?:\.([0-9]+))?")
+DATE_SYNTAX = re.compile("([0-9]{4})-([0-9]{2})-([0-9]{2})")
+UUID_SYNTAX = re.compile("[0-9a-fA-F]{32}|[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}")
+IBAN_SYNTAX = re.compile("[A-Za-z]{2}[0-9]{2}[A-Za-z0-9]{11,30}")
+
+
+def _parse_members(data: bytes, subject: str, required_names: set[str], optional_names: set[str]) -> dict[str, str]:
+    text = data.decode(errors="replace")  # No value may have U+FFFD.
+    members = require_strings(parse_object(text))
+    check_condition(format_object(members) == text and required_names <= members.keys() <= required_names | optional_names, f"{subject} is not canonical")
+    for name, value in members.items():
+        if (not value and name != "reference") or FORBIDDEN_CHARACTER_SYNTAX.search(value) or value.strip(WHITE_SPACE) != value:
+            raise VerificationError(f"{subject}'s {name} is empty or is not canonical text")
+    return members
+
+
+def _check_account(account: str) -> None:
+    iban = re.sub("[ .-]", "", account)
+    if UUID_SYNTAX.fullmatch(account) or not IBAN_SYNTAX.fullmatch(iban):
+        return
+    check_condition(account == iban.upper(), "payout has an IBAN with separators or lower case")
+    number = int("".join(str(int(character, 36)) for character in iban[4:] + iban[:4]))
+    check_condition(number % 97 == 1 and iban[2:4] not in ("00", "01", "99"), "payout has an IBAN with wrong check digits")
+
+
+def _check_date(text: str) -> None:
+    year, month, day = map(int, match_syntax(DATE_SYNTAX, text, "payout has an invalid pay_by date").groups())
+    try:
+        date(2000 + year % 400, month, day)  # The calendar repeats after 400 years, and date has no year 0.
+    except ValueError:
+        raise VerificationError("payout has an invalid pay_by date") from None
+
+
+def parse_payout(message: bytes) -> dict[str, str] | None:
+    """Returns the members of a canonical payout message, or None for an opaque message."""
+    if not PAYOUT_TYPE_SYNTAX.search(message.translate(None, INVISIBLE_BYTES).decode()):
+        return None
+    if message.endswith(b'"type":"custody/payout/v4"}'):
+        payout = _parse_members(message, "payout message", PRIVATE_MEMBERS, OPTIONAL_PRIVATE_MEMBERS)
+        is_valid = re.fullmatch("[0-9a-f]{8}", payout["blinding_id"]) and len(decode_base64(payout["instruction_hash"])) == sha256().digest_size
+        check_condition(is_valid, "payout has an invalid blinding_id or instruction_hash")
+    else:
+        payout = _parse_members(message, "payout message", PAYOUT_MEMBERS, OPTIONAL_MEMBERS)
+        version = 3 if "replaces" in payout else 2 if OPTIONAL_MEMBERS & payout.keys() else 1
+        check_condition(payout["type"] == f"custody/payout/v{version}", "payout has a wrong type")
+        _check_account(payout.get("account", ""))
+    if replaces := payout.get("replaces"):
+        check_condition(re.fullmatch("[ -~]{1,128}", replaces) and replaces != payout["request_id"], "payout replaces an invalid request ID or itself")
+    check_condition(re.fullmatch("[A-Z]{3}", payout["currency"]), "payout has an invalid currency")
+    integer, fraction = match_syntax(AMOUNT_SYNTAX, payout["amount"], "payout has an invalid amount").groups("")
+    check_condition(len(fraction) == DECIMALS_BY_CURRENCY.get(payout["currency"], 2) and 1 <= len((integer + fraction).lstrip("0")) <= 18, "payout has an invalid amount")
+    if "pay_by" in payout:
+        _check_date(payout["pay_by"])
+    return payout
+
+
+def open_instruction(payout: dict[str, str] | None, instruction: bytes, salt: bytes) -> dict[str, str]:
+    """Returns the record of a private payout: its message, with the instruction's members in place of the hash and the blinding ID."""
+    if payout is None or "instruction_hash" not in payout:
+        raise VerificationError("receipt has an instruction, but its message has no instruction_hash")
+    has_hash = sha256(salt + instruction).digest() == decode_base64(payout["instruction_hash"])
+    check_condition(len(instruction) <= MAX_INSTRUCTION_SIZE and len(salt) == SALT_SIZE and has_hash, "instruction does not match the message's instruction_hash")
+    record = payout | _parse_members(instruction, "instruction", INSTRUCTION_MEMBERS, OPTIONAL_INSTRUCTION_MEMBERS)
+    del record["blinding_id"], record["instruction_hash"]
+    return record

@@ -1,0 +1,28 @@
+"""Makes all calls of a script at once through the installed package, and prints each outcome."""
+
+import json
+import sys
+from pathlib import Path
+
+from custody_client import CustodyClient, CustodyError, Verifier
+
+script = json.loads(Path(sys.argv[1]).read_bytes())
+client = CustodyClient(
+    script["urls"],
+    script["token"],
+    verifier=Verifier(script["policy"]) if script["policy"] else None,
+    retry_timeout=script["retry_timeout"],
+    max_pending_requests=script["max_pending_requests"],
+)
+methods = {
+    "sign_payout": lambda call: client.sign_payout(call["payout"]),
+    "sign_message": lambda call: client.sign_message(call["request_id"], call["key_id"], call["message"].encode()),
+    "get_receipt": lambda call: client.get_receipt(call["request_id"]),
+    "cancel_request": lambda call: client.cancel_request(call["request_id"], call["key_id"]),
+    "create_key": lambda call: client.create_key(call["key_id"]),
+}
+for future in [methods[call["method"]](call) for call in script["calls"]]:
+    try:
+        print(json.dumps({"value": future.result()}))
+    except CustodyError as error:
+        print(json.dumps({"code": error.code, "detail": error.detail}))
