@@ -7,7 +7,9 @@ import (
 	"flag"
 	"fmt"
 	"runtime"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -19,6 +21,9 @@ import (
 )
 
 var benchmarkSpelling = flag.Int("spelling", -1, "position in receipt.ListUUIDSpellings of the request IDs of BenchmarkChain, or -1 for IDs that are no UUIDs")
+
+// benchmarkRequestRate is the number of requests in a second of block time, which decides when snapshots are due.
+const benchmarkRequestRate = 100_000
 
 func formatBenchmarkID(blockNumber, position int) string {
 	id := fmt.Sprintf("payout-%08d-%04d", blockNumber, position)
@@ -36,7 +41,10 @@ func BenchmarkChain(b *testing.B) {
 		b.Run(fmt.Sprint(requestsPerBlock), func(b *testing.B) {
 			n, keyIDs := newBenchmarkNode(b)
 			frames := make([][]byte, b.N/requestsPerBlock+1)
+			timestampsMS := make([]uint64, len(frames))
 			for number := range frames {
+				n.timestampMS += uint64(requestsPerBlock * 1000 / benchmarkRequestRate)
+				timestampsMS[number] = n.timestampMS
 				requests := make([]request, requestsPerBlock)
 				for i := range requests {
 					requests[i] = newPayout(formatBenchmarkID(number, i), keyIDs[(number+i)*7919%len(keyIDs)], "1250.00 EUR")
@@ -45,8 +53,11 @@ func BenchmarkChain(b *testing.B) {
 			}
 			expectedSize := n.store.GetSize() + uint64(len(frames)*requestsPerBlock)
 			b.ResetTimer()
-			runChain(n, frames)
+			startCPUTime := measureCPUTime(b)
+			longestStall := runChain(n, frames, timestampsMS)
 			b.StopTimer()
+			b.ReportMetric(float64(measureCPUTime(b)-startCPUTime)/float64(len(frames)*requestsPerBlock), "cpu-ns/request")
+			b.ReportMetric(longestStall.Seconds()*1000, "stall-ms")
 			if size := n.store.GetSize(); size != expectedSize {
 				b.Fatalf("log has %d entries, expected %d", size, expectedSize)
 			}
@@ -55,8 +66,15 @@ func BenchmarkChain(b *testing.B) {
 	}
 }
 
-// runChain applies one block for each frame, and returns when the last is durable.
-func runChain(n *node, frames [][]byte) {
+func measureCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	assert.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// runChain applies one block for each frame. Once the last is durable, it returns the longest time between two.
+func runChain(n *node, frames [][]byte, timestampsMS []uint64) (longestStall time.Duration) {
+	lastAppliedAt := time.Now()
 	parent := assert.RequireValue(n.store.ReadHeader(n.store.GetHeight())).Block
 	lastHeight := parent.Height + uint64(len(frames))
 	ctx, cancel := context.WithCancel(context.Background())
@@ -66,7 +84,10 @@ func runChain(n *node, frames [][]byte) {
 	discard := prometheus.ObserverFunc(func(float64) {})
 	pipeline := chain.New(chain.Config{
 		Store: n.store, Machine: n.Machine, Membership: identities.Genesis, ApplySeconds: discard, SyncSeconds: discard,
-		OnApplied: func(chain.AppliedBlock) { <-permits },
+		OnApplied: func(chain.AppliedBlock) {
+			longestStall, lastAppliedAt = max(longestStall, time.Since(lastAppliedAt)), time.Now()
+			<-permits
+		},
 		OnDurable: func(block *protocol.Block) {
 			if block.Height == lastHeight {
 				cancel()
@@ -87,11 +108,13 @@ func runChain(n *node, frames [][]byte) {
 		for result := range results {
 			prepared := <-result
 			parent = &protocol.Block{
-				Version: parent.Version, Height: parent.Height + 1, Parent: parent.ComputeDigest(), TimestampMS: n.timestampMS,
+				Version: parent.Version, Height: parent.Height + 1, Parent: parent.ComputeDigest(), TimestampMS: timestampsMS[0],
 				Envelopes: []protocol.EnvelopeRef{{Digest: prepared.Envelope.Digest, Origin: 1, Size: uint32(len(prepared.Envelope.Bytes))}},
 			}
+			timestampsMS = timestampsMS[1:]
 			pipeline.Append(protocol.FinalizedBlock{Block: parent}, []*state.Prepared{prepared})
 		}
 	}()
 	assert.RequireNoError(n.t, pipeline.Run(ctx))
+	return longestStall
 }
