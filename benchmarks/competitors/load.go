@@ -25,7 +25,7 @@ const (
 )
 
 type loadOptions struct {
-	Peer        string        `arg:"" help:"cometbft or tessera." enum:"cometbft,tessera"`
+	Peer        string        `arg:"" help:"cometbft, tessera or vault." enum:"cometbft,tessera,vault"`
 	Rate        float64       `help:"Requests per second; the first rate of a sweep." default:"12000"`
 	Duration    time.Duration `help:"Length of the schedule, for each rate." default:"10s"`
 	Warmup      time.Duration `help:"Unreported load before the first schedule." default:"2s"`
@@ -34,28 +34,55 @@ type loadOptions struct {
 	Seed        uint64        `help:"Seed of the keys and messages. Request IDs are always fresh." default:"1"`
 	Linger      time.Duration `help:"Time for which the client collects requests into one batch." default:"2ms"`
 	Submit      string        `help:"Send each batch to all validators, or to one (which needs validator --gossip)." enum:"all,one" default:"all"`
+	BatchSize   int           `help:"Requests in a call of Vault." default:"20"`
+	AuditDir    string        `help:"Directory on Vault's machine for a file audit log. Without it, Vault records nothing." placeholder:"DIR"`
+	Payouts     bool          `help:"Send payouts instead of random messages."`
 	JSON        bool          `help:"Print each report as one line of JSON."`
 }
 
 type loadCommand struct {
 	loadOptions
-	Hosts []address `help:"Client addresses of the running validators, or of the Tessera node." required:"" placeholder:"HOST:PORT"`
+	Hosts []address `help:"Client addresses of the running validators, or of the one node." required:"" placeholder:"HOST:PORT"`
 }
 
 func (c *loadCommand) Run(ctx context.Context) error {
-	peer, err := c.connectTarget(ctx, c.Hosts)
+	peer, err := c.connectPeer(ctx, c.Hosts)
 	if err != nil {
 		return err
 	}
 	return c.runLoad(ctx, peer, nil)
 }
 
+// auditedTarget is a connected peer.
+type auditedTarget interface {
+	loadgen.Target
+	// auditRun returns an error if any answer so far was wrong.
+	auditRun(ctx context.Context) error
+}
+
+func listKeyIDs() []string {
+	keyIDs := make([]string, keyCount)
+	for i := range keyIDs {
+		keyIDs[i] = fmt.Sprintf("key-%04d", i)
+	}
+	return keyIDs
+}
+
+func (o *loadOptions) connectPeer(ctx context.Context, hosts []address) (auditedTarget, error) {
+	if o.Peer != peerCometBFT && len(hosts) != 1 {
+		return nil, fmt.Errorf("there are %d hosts, expected 1 for %s", len(hosts), o.Peer)
+	}
+	if o.Peer == peerVault {
+		return connectVault(ctx, hosts[0], listKeyIDs(), o.AuditDir)
+	}
+	o.BatchSize = 1 // The target merges the calls.
+	return o.connectTarget(ctx, hosts)
+}
+
 func (o *loadOptions) connectTarget(ctx context.Context, hosts []address) (peer *target, err error) {
 	peer = &target{linger: o.Linger, isSubmitToAll: o.Submit == "all", pending: map[digest]*pendingBatch{}}
 	if o.Peer == peerCometBFT {
 		peer.auditor = &blockAuditor{digests: map[int64]digest{}}
-	} else if len(hosts) != 1 {
-		return nil, fmt.Errorf("there are %d hosts, expected 1 for Tessera", len(hosts))
 	} else if peer.auditor, err = newLogAuditor(hosts[0].addToPort(1)); err != nil {
 		return nil, err
 	}
@@ -69,10 +96,10 @@ func (o *loadOptions) connectTarget(ctx context.Context, hosts []address) (peer 
 
 // waitUntilDrained waits for the answer to a new request, which queues behind
 // the backlog of any earlier load.
-func waitUntilDrained(ctx context.Context, peer *target) error {
+func waitUntilDrained(ctx context.Context, peer auditedTarget) error {
 	deadline := time.Now().Add(connectTimeout)
 	for {
-		_, err := peer.Sign(ctx, client.Request{RequestID: rand.Text(), KeyID: "probe", Message: []byte{0}})
+		_, err := peer.Sign(ctx, client.Request{RequestID: rand.Text(), KeyID: listKeyIDs()[0], Message: []byte{0}})
 		if err == nil {
 			return nil
 		}
@@ -83,13 +110,9 @@ func waitUntilDrained(ctx context.Context, peer *target) error {
 }
 
 // measureRate returns an error after any wrong answer.
-func (o *loadOptions) measureRate(ctx context.Context, peer *target, processes []loadgen.Process, rate float64, duration time.Duration) (*loadgen.Report, error) {
-	keyIDs := make([]string, keyCount)
-	for i := range keyIDs {
-		keyIDs[i] = fmt.Sprintf("key-%04d", i)
-	}
+func (o *loadOptions) measureRate(ctx context.Context, peer auditedTarget, processes []loadgen.Process, rate float64, duration time.Duration) (*loadgen.Report, error) {
 	report, err := loadgen.Run(ctx, loadgen.Options{
-		Target: peer, Rate: rate, Duration: duration, BatchSize: 1, KeyIDs: keyIDs, MeanMessageSize: o.MessageSize, Seed: o.Seed,
+		Target: peer, Rate: rate, Duration: duration, BatchSize: o.BatchSize, KeyIDs: listKeyIDs(), SendsPayouts: o.Payouts, MeanMessageSize: o.MessageSize, Seed: o.Seed,
 		Processes: append([]loadgen.Process{{Role: "bench", PID: os.Getpid()}}, processes...),
 	})
 	switch {
@@ -106,7 +129,7 @@ func (o *loadOptions) measureRate(ctx context.Context, peer *target, processes [
 	return report, nil
 }
 
-func (o *loadOptions) runLoad(ctx context.Context, peer *target, processes []loadgen.Process) error {
+func (o *loadOptions) runLoad(ctx context.Context, peer auditedTarget, processes []loadgen.Process) error {
 	if o.Warmup > 0 {
 		if _, err := o.measureRate(ctx, peer, nil, o.Rate, o.Warmup); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -36,7 +37,7 @@ func (c *localCommand) Run(ctx context.Context) error {
 	if c.Peer == peerCometBFT {
 		serverCount = validatorCount
 	} else if c.Fault != "none" {
-		return fmt.Errorf("fault is %q, expected none for Tessera's single node", c.Fault)
+		return fmt.Errorf("fault is %q, expected none for a single node", c.Fault)
 	}
 	if c.RTT > 0 && slices.Contains(c.ServerFlag, "--libp2p") {
 		return fmt.Errorf("rtt is %s, expected 0 with --libp2p: the delay proxy forwards only TCP", c.RTT)
@@ -88,7 +89,7 @@ func (c *localCommand) Run(ctx context.Context) error {
 			exits <- struct{}{}
 		}()
 	}
-	peer, err := c.connectTarget(ctx, hosts)
+	peer, err := c.connectPeer(ctx, hosts)
 	if err != nil {
 		return err
 	}
@@ -131,7 +132,12 @@ func (c *localCommand) startServer(ctx context.Context, index int, hosts []addre
 		return nil, err
 	}
 	defer logFile.Close()
-	command := exec.CommandContext(ctx, executable, slices.Concat(arguments, []string{"--dir", directory}, c.ServerFlag)...)
+	arguments = append(arguments, "--dir", directory)
+	if c.Peer == peerVault {
+		executable, arguments = "vault", listVaultArguments(c.getServerAddress(index))
+	}
+	command := exec.CommandContext(ctx, executable, slices.Concat(arguments, c.ServerFlag)...)
+	command.Env = append(command.Environ(), "GOGC="+cmp.Or(os.Getenv("GOGC"), strconv.Itoa(gcPercent)))
 	command.Stdout, command.Stderr = logFile, logFile
 	return command, command.Start()
 }

@@ -1,4 +1,4 @@
-// Command peers measures CometBFT and Tessera with the load generator of
+// Command peers measures CometBFT, Tessera and Vault with the load generator of
 // custody bench.
 package main
 
@@ -33,6 +33,6 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	command := kong.Parse(&commandLine{}, kong.Name("peers"), kong.BindTo(ctx, (*context.Context)(nil)),
-		kong.Description("Measure CometBFT and Tessera with the method of custody bench."))
+		kong.Description("Measure CometBFT, Tessera and Vault with the method of custody bench."))
 	command.FatalIfErrorf(command.Run())
 }
