@@ -96,11 +96,15 @@ var laneMaskShifts = [laneCount]uint64{63, 62, 61, 60, 59, 58, 57, 56}
 //go:noinline
 func swapLimbsAVX512(x, y *integerLimbs, mask laneMask) {
 	selected := archsimd.BroadcastUint64x8(uint64(mask)).ShiftLeft(loadVector(&laneMaskShifts)).AsInt64x8().ShiftAllRight(63)
-	for i := range x {
-		first, second := x[i], y[i]
-		change := first.Xor(second).And(selected)
-		x[i], y[i] = first.Xor(change), second.Xor(change)
+	swapLimb := func(x, y *archsimd.Int64x8) {
+		first, second := *x, *y
+		*x, *y = selectBits(selected, second, first), selectBits(selected, first, second)
 	}
+	swapLimb(&x[0], &y[0])
+	swapLimb(&x[1], &y[1])
+	swapLimb(&x[2], &y[2])
+	swapLimb(&x[3], &y[3])
+	swapLimb(&x[4], &y[4])
 }
 
 // gatherLimbsAVX512 sets the lanes of p to the records at sources.

@@ -43,8 +43,18 @@ func (w *workspace) storePoints(group []Point, p *pointLanes) {
 }
 
 // addAddend adds w.addend to p, or subtracts it in the lanes that signs selects.
-// It overwrites w.addend.
+// It overwrites w.addend. signs must be public.
 func (w *workspace) addAddend(p *pointLanes, signs laneMask) {
+	if signs != 0 {
+		w.addSecretAddend(p, signs)
+		return
+	}
+	w.beginAddition(p)
+	w.finishAddition(p)
+}
+
+// addSecretAddend is addAddend in constant time.
+func (w *workspace) addSecretAddend(p *pointLanes, signs laneMask) {
 	w.swapLanes(&w.addend[0], &w.addend[1], signs)
 	w.beginAddition(p)
 	w.swapLanes(&p.z, &w.f, signs)

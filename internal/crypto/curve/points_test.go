@@ -13,7 +13,7 @@ import (
 )
 
 // batchSizes covers short and full groups, and both sides of each size limit.
-var batchSizes = []int{1, 2, 4, 5, 7, 8, 9, 15, 16, 17, 39, 40, maxTerms, maxTerms + 1, 399, 400, maxInversionSize + 1, maxAddendCount, maxAddendCount + 13}
+var batchSizes = []int{1, 2, 4, 5, 7, 8, 9, 15, 16, 17, 39, 40, maxTerms, maxTerms + 1, 339, 340, maxInversionSize + 1, maxAddendCount, maxAddendCount + 13}
 
 func convertPoints(points []*edwards25519.Point) (converted []Point) {
 	for _, point := range points {

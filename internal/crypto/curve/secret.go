@@ -66,7 +66,7 @@ func (w *workspace) multiplyGenerator(products []Point, secrets []byte, windowCo
 		for start := range w.iterateGroups(len(products)) {
 			digits := w.scalars[start/laneCount].getDigits(i, w.getSecretWindowBits())
 			w.selectGeneratorMultiples(&w.addend, i, digits)
-			w.addAddend(&w.sums[start/laneCount], digits.signs)
+			w.addSecretAddend(&w.sums[start/laneCount], digits.signs)
 		}
 	}
 	for start, end := range w.iterateGroups(len(products)) {

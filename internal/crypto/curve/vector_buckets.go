@@ -18,19 +18,26 @@ import (
 const (
 	// These are the numbers of terms at which the bucket method overtakes Straus's.
 	minBucketTermCountAVX512, minBucketTermCountAVX2 = 16, 40
-	// minWideTermCount is the number of terms at which widePasses overtakes narrowPasses.
-	minWideTermCount = 400
+	// minWideTermCount is the number of terms at which widePasses overtake narrowPasses.
+	minWideTermCount = 340
+	halfScalarBits   = 128
 
 	maxBucketWindowBits = 8
 	maxBucketMagnitude  = 1 << (maxBucketWindowBits - 1)
 )
 
-// These hold the width of the eight windows of each pass, from the top of a 256-bit
-// scalar. A weight of Batch has digits in only the second half of the passes.
+// These hold the width of the eight windows of each pass over one half of a scalar, from its top.
 var (
-	narrowPasses = []uint{6, 5, 5, 5, 5, 6}
-	widePasses   = []uint{8, 8, 8, 8}
+	narrowPasses = []uint{6, 5, 5}
+	widePasses   = []uint{8, 8}
 )
+
+func selectPasses(termCount int) []uint {
+	if termCount >= minWideTermCount {
+		return widePasses
+	}
+	return narrowPasses
+}
 
 // signedAddend is an affineAddend, and then the negation of its last coordinate.
 type signedAddend [4]fp.Elt
@@ -39,9 +46,7 @@ type signedAddend [4]fp.Elt
 type termLink uint16
 
 type bucketTables struct {
-	// suffixSums is indexed by magnitude. Its first and last elements are not used.
-	suffixSums [maxBucketMagnitude + 2]pointLanes
-	terms      [1 + maxAddendCount]signedAddend
+	terms [1 + maxAddendCount]signedAddend
 	// These hold a linked list of terms for each lane and magnitude, which ends with 0.
 	firstLinks [laneCount][maxBucketMagnitude + 1]termLink
 	nextLinks  [1 + maxAddendCount][laneCount]termLink
@@ -62,20 +67,26 @@ func (w *workspace) sumTerms(scalars []scalarBits, points []Point) Point {
 		fp.Neg(&term[3], &term[2])
 	}
 	w.activeLaneCount = laneCount
-	sum, position, passes := identityPoint, uint(256), narrowPasses
-	if len(points) >= minWideTermCount {
-		passes = widePasses
+	// A weight of Batch has digits in only the lower half.
+	longCount := 0
+	for i := range scalars {
+		if scalars[i].getWindow(halfScalarBits) != 0 {
+			longCount++
+		}
 	}
-	for _, windowBits := range passes {
+	sum, position := identityPoint, uint(2*halfScalarBits)
+	for _, windowBits := range slices.Concat(selectPasses(longCount), selectPasses(len(scalars))) {
 		position -= laneCount * windowBits
-		maxMagnitude := 1 << (windowBits - 1)
+		maxMagnitude := uint8(1 << (windowBits - 1))
 		w.buckets.linkTerms(scalars, position, windowBits)
-		w.computeSuffixSums(maxMagnitude)
-		for magnitude := 1; magnitude < maxMagnitude; magnitude++ {
-			w.addLanes(&w.buckets.suffixSums[maxMagnitude], &w.buckets.suffixSums[magnitude], 0)
+		w.computeSuffixSums(int(maxMagnitude))
+		w.gatherPoints(&w.point, broadcastDigit(maxMagnitude))
+		for magnitude := maxMagnitude - 1; magnitude > 0; magnitude-- {
+			w.gatherPoints(&w.operand, broadcastDigit(magnitude))
+			w.addLanes(&w.point, &w.operand, 0)
 		}
 		var windowSums [laneCount]Point
-		w.storePoints(windowSums[:], &w.buckets.suffixSums[maxMagnitude])
+		w.storePoints(windowSums[:], &w.point)
 		for lane := range slices.Backward(windowSums[:]) {
 			sum.doublePoint(windowBits)
 			sum.addPoint(&windowSums[lane])
@@ -108,7 +119,7 @@ func (t *bucketTables) linkTerms(scalars []scalarBits, position, windowBits uint
 	}
 }
 
-// computeSuffixSums sets suffixSums[m] to the sum of the linked terms of magnitude m and above.
+// computeSuffixSums sets w.records[m] to the sum of the linked terms of magnitude m and above.
 func (w *workspace) computeSuffixSums(maxMagnitude int) {
 	t, sum := &w.buckets, &w.point
 	var links [laneCount]termLink
@@ -122,11 +133,7 @@ func (w *workspace) computeSuffixSums(maxMagnitude int) {
 		var linkUnion termLink
 		for lane, link := range links {
 			for link == 0 && magnitudes[lane] > 0 {
-				saved := &t.suffixSums[magnitudes[lane]]
-				copyLane(&saved.x, &sum.x, lane)
-				copyLane(&saved.y, &sum.y, lane)
-				copyLane(&saved.z, &sum.z, lane)
-				copyLane(&saved.t, &sum.t, lane)
+				w.records[magnitudes[lane]][lane].setLane(sum, lane)
 				magnitudes[lane]--
 				link = t.firstLinks[lane][magnitudes[lane]]
 			}
@@ -142,7 +149,6 @@ func (w *workspace) computeSuffixSums(maxMagnitude int) {
 		for coordinate := range sources {
 			w.loadElement(&w.addend[coordinate], &sources[coordinate])
 		}
-		w.beginAddition(sum)
-		w.finishAddition(sum)
+		w.addAddend(sum, 0)
 	}
 }

@@ -125,22 +125,6 @@ func (b *backend) storeElement(destinations *laneAddresses, x *element) {
 	releaseVectorRegisters()
 }
 
-// copyLane sets one lane of z to that of x, which is reduced.
-func copyLane(z, x *element, lane int) {
-	destination, source := z.asVector(), x.asVector()
-	destination.termCount = source.termCount
-	if isAVX512Enabled {
-		for i := lane % laneCount; i < len(integerLimbs{})*laneCount; i += laneCount {
-			destination.limbStorage[i] = source.limbStorage[i]
-		}
-		return
-	}
-	const halfSize = len(floatLimbs{}) * halfLaneCount
-	for i := lane % halfLaneCount; i < halfSize; i += halfLaneCount {
-		destination.limbStorage[lane/halfLaneCount*halfSize+i] = source.limbStorage[lane/halfLaneCount*halfSize+i]
-	}
-}
-
 func (b *backend) setProduct(z, x, y *element) {
 	if !isVectorEnabled {
 		b.scalarBackend.setProduct(z, x, y)

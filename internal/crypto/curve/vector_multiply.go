@@ -3,8 +3,8 @@
 package curve
 
 import (
-	"encoding/binary"
 	"math"
+	"unsafe"
 
 	"filippo.io/edwards25519"
 	fp "github.com/cloudflare/circl/math/fp25519"
@@ -15,26 +15,39 @@ import (
 // addresses depend on the scalars, which must be public.
 
 // pointRecord is one lane of a reduced pointLanes. Row i holds limb i of x, y, z and t.
-type pointRecord [max(len(integerLimbs{}), len(floatLimbs{}))]fp.Elt
+type pointRecord [max(len(integerLimbs{}), len(floatLimbs{}))][4]uint64
 
 var identityRecord = func() (record pointRecord) {
 	one := math.Float64bits(1)
 	if isAVX512Enabled {
 		one = 1
 	}
-	binary.LittleEndian.PutUint64(record[0][8:], one)
-	binary.LittleEndian.PutUint64(record[0][16:], one)
+	record[0][1], record[0][2] = one, one
 	return record
 }()
 
-const recordWindowBits = 5
+// setLane sets r to one lane of p, which is reduced.
+func (r *pointRecord) setLane(p *pointLanes, lane int) {
+	x, y, z, t := p.x.asVector(), p.y.asVector(), p.z.asVector(), p.t.asVector()
+	rows, index, stride := r[:len(integerLimbs{})], lane, laneCount
+	if !isAVX512Enabled {
+		rows, index, stride = r[:], lane/halfLaneCount*len(r)*halfLaneCount+lane%halfLaneCount, halfLaneCount
+	}
+	for i := range rows {
+		row := &rows[i]
+		row[0], row[1], row[2], row[3] = x.limbStorage[index], y.limbStorage[index], z.limbStorage[index], t.limbStorage[index]
+		index += stride
+	}
+}
 
-// recordTable holds a point for each magnitude of a digit and for each lane.
-type recordTable [1<<(recordWindowBits-1) + 1][laneCount]pointRecord
+const productWindowBits = 5
+
+// recordTable holds a point for each magnitude of a digit, for one more, and for each lane.
+type recordTable [maxBucketMagnitude + 2][laneCount]pointRecord
 
 func (t *recordTable) locateRecords(addresses *laneAddresses, digits laneDigits) {
 	for lane := range addresses {
-		addresses[lane] = &t[digits.getMagnitude(lane)][lane][0]
+		addresses[lane] = (*fp.Elt)(unsafe.Pointer(&t[digits.getMagnitude(lane)][lane]))
 	}
 }
 
@@ -86,17 +99,17 @@ func (w *workspace) multiplyPoints(products []Point, scalars []edwards25519.Scal
 		w.scalars[0].loadScalars(end-start, func(bits *scalarBits, lane int) { bits.setScalar(&scalars[start+lane]) })
 		w.loadPoints(&w.operand, points[start:end])
 		w.gatherPoints(&w.point, broadcastDigit(0))
-		for magnitude := range uint8(1 << (recordWindowBits - 1)) {
+		for magnitude := range uint8(1 << (productWindowBits - 1)) {
 			w.addLanes(&w.point, &w.operand, 0)
 			w.scatterPoints(&w.point, broadcastDigit(magnitude+1))
 		}
 		w.gatherPoints(&w.point, broadcastDigit(0))
-		for index := countWindows(recordWindowBits); index > 0; index-- {
-			digits := w.scalars[0].getDigits(index-1, recordWindowBits)
+		for index := countWindows(productWindowBits); index > 0; index-- {
+			digits := w.scalars[0].getDigits(index-1, productWindowBits)
 			w.gatherPoints(&w.operand, digits)
 			w.addLanes(&w.point, &w.operand, digits.signs)
 			if index > 1 {
-				w.doubleLanes(&w.point, recordWindowBits)
+				w.doubleLanes(&w.point, productWindowBits)
 			}
 		}
 		w.storePoints(products[start:end], &w.point)
