@@ -3,6 +3,7 @@ package keytable
 import (
 	"bytes"
 	"hash/maphash"
+	"iter"
 	"math/bits"
 	"sync/atomic"
 )
@@ -81,19 +82,23 @@ func storeSlot(slots []atomic.Uint64, stored slot) {
 
 // Find returns the number of the key with id, or Absent. A number never changes.
 func (t *Table) Find(id []byte) (number Number, found bool) {
-	hash := t.index.hashID(id)
-	slots := t.index.shards[getShardNumber(hash)].loadSlots()
-	if slots == nil {
-		return Absent, false
-	}
-	mask := uint32(len(slots) - 1)
-	for position := hash & mask; ; position = (position + 1) & mask {
-		candidate := slot(slots[position].Load())
-		if candidate == 0 {
-			return Absent, false
+	for candidate := range t.index.iterateCandidates(t.index.hashID(id)) {
+		if bytes.Equal(parseID(t.readKey(candidate)), id) {
+			return candidate, true
 		}
-		if candidate.getHash() == hash && bytes.Equal(parseID(t.readKey(candidate.getNumber())), id) {
-			return candidate.getNumber(), true
+	}
+	return Absent, false
+}
+
+// iterateCandidates yields the numbers of the keys whose IDs have hash.
+func (x *index) iterateCandidates(hash uint32) iter.Seq[Number] {
+	return func(yield func(Number) bool) {
+		slots := x.shards[getShardNumber(hash)].loadSlots()
+		for position := int(hash); slots != nil; position++ {
+			candidate := slot(slots[position&(len(slots)-1)].Load())
+			if candidate == 0 || candidate.getHash() == hash && !yield(candidate.getNumber()) {
+				return
+			}
 		}
 	}
 }

@@ -137,13 +137,12 @@ func (m *Machine) prepareBatch(envelope *protocol.Envelope, prober Prober) *requ
 	batch := &requestBatch{
 		commitments: treehash.ComputeCommitments(len(requests), func(position int) (salt, message []byte) { return nil, requests[position].Opening }),
 		messages:    make([]checkedMessage, len(requests)),
-		keyNumbers:  make([]keytable.Number, len(requests)),
+		keyNumbers:  m.table.FindAll(len(requests), func(position int) []byte { return requests[position].KeyID }),
 	}
 	ids := make([][]byte, len(requests))
 	for position := range requests {
 		request := &requests[position]
 		ids[position] = request.ID
-		batch.keyNumbers[position], _ = m.table.Find(request.KeyID)
 		if len(request.Opening) == 0 {
 			continue
 		}

@@ -6,11 +6,11 @@ import "github.com/purlane/custody/internal/protocol"
 // their concatenated public keys, or nil unless all are granted.
 func (m *Machine) ListGrantedPublicKeys(envelope *protocol.Envelope, positions []uint32) []byte {
 	publicKeys := make([]byte, 0, 32*len(positions))
+	numbers := m.table.FindAll(len(positions), func(i int) []byte { return envelope.Requests[positions[i]].KeyID })
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	submitter := m.ledger.GetSubmitter(envelope.SubmitterID)
-	for _, position := range positions {
-		number, _ := m.ledger.FindActiveKey(envelope.Requests[position].KeyID)
+	for _, number := range numbers {
 		if submitter == nil || m.ledger.CheckAccess(submitter, number) != nil {
 			return nil
 		}

@@ -107,11 +107,7 @@ func (x *requestIndex) startProbe(ids [][]byte, includesAllSpellings bool, recor
 }
 
 func computeFingerprints(index *idindex.Index, keys [][]byte) []uint64 {
-	fingerprints := make([]uint64, len(keys))
-	for i, key := range keys {
-		fingerprints[i] = index.ComputeFingerprint(key)
-	}
-	return fingerprints
+	return index.ComputeFingerprints(len(keys), func(input []byte, i int) []byte { return append(input, keys[i]...) })
 }
 
 // searchRuns searches the part of the live index that is on disk. It reads the entries of the
