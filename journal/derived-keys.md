@@ -75,4 +75,15 @@ Narrowing a default does not reach a key with its own limits. `inspect` says so,
 
 The runs alternated: `CUSTODY_FULL_TESTS=1 go test ./test/membership -run NewSignersSign -v -keys 2000 -derived-keys N`.
 
+The highest rate was measured at `cb08a87` on one cluster with both kinds of key, which shared its three cores with the load. The runs alternated:
+`custody bench --rate 20000 --batch 250 --duration 8s --payouts`, with `--keys 2000` or `--derived-keys 1000000`. The traffic is Zipf-distributed, so each run used only a part of the million keys.
+
+| | 2,000 independent keys | 1,000,000 derived keys |
+|---|---|---|
+| payouts/s | 16,289; 15,614; 15,054; 15,613; 15,660 | 13,790; 13,810; 14,531; 14,150; 17,223 |
+| the seven signers' µs a signature | 54, 56, 58, 56, 50 | 62, 61, 53, 61, 51 |
+
+The median rate is 9% lower, and that of the worst pair 15%. The same comparison on 32 cores with AVX2, at `32c8ffe`, settled nothing, because that host was short of CPU time: three runs gave 25,000, 30,000 and 50,000
+payouts/s with independent keys, and 33,000, 41,000 and 48,000 with derived ones. There, a million keys added 6 to 8 s to the start of `custody dev`. On three cores, `custody keys create` took 31 s for them.
+
 One audit of a million derived keys and 240,000 requests took 6.5 s and 304 MiB, and resuming it took 1.1 s. `custody governance list` took 0.05 s.
