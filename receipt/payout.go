@@ -82,7 +82,9 @@ func IsPrivate(message []byte) bool {
 
 // IsReplacement reports whether a canonical payout message or record has the member replaces.
 func IsReplacement(message []byte) bool {
-	return bytes.HasSuffix(message, []byte(`"type":"`+payoutTypeV3+`"}`)) || IsPrivate(message) && bytes.Contains(message, []byte(`,"replaces":"`))
+	// A search stops at each occurrence of its first byte, and a comma or a quote is frequent.
+	return bytes.HasSuffix(message, []byte(`"type":"`+payoutTypeV3+`"}`)) ||
+		IsPrivate(message) && bytes.Contains(message, []byte(`places"`)) && bytes.Contains(message, []byte(`,"replaces":"`))
 }
 
 // ParsePayout accepts exactly the outputs of BuildMessage. It returns

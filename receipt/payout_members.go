@@ -184,15 +184,20 @@ func checkAccount(account []byte) error {
 	if string(iban) != string(account) {
 		return fmt.Errorf("account is %.64q, expected the IBAN as %q", string(account), string(iban))
 	}
-	remainder := 0
-	for i := range iban {
-		if character := iban[(i+4)%len(iban)]; isDigit(character) {
-			remainder = (remainder*10 + int(character-'0')) % 97
-		} else {
-			remainder = (remainder*100 + int(character-'A') + 10) % 97
+	remainder := uint64(0)
+	for _, part := range [...][]byte{iban[4:], iban[:4]} {
+		for _, character := range part {
+			if isDigit(character) {
+				remainder = remainder*10 + uint64(character-'0')
+			} else {
+				remainder = remainder*100 + uint64(character-'A') + 10
+			}
+			if remainder >= 1<<56 { // The next step could overflow.
+				remainder %= 97
+			}
 		}
 	}
-	if checkDigits := string(iban[2:4]); remainder != 1 || checkDigits < "02" || checkDigits > "98" {
+	if checkDigits := string(iban[2:4]); remainder%97 != 1 || checkDigits < "02" || checkDigits > "98" {
 		return fmt.Errorf("account %q is an IBAN with wrong check digits", string(iban))
 	}
 	return nil

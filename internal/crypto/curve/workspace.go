@@ -14,7 +14,7 @@ const (
 	// maxInversionSize is the number of points that share one field inversion.
 	maxInversionSize = 64 * laneCount
 	// maxAddendCount bounds the terms of sumTerms and the entries of addRuns.
-	maxAddendCount = 1024
+	maxAddendCount = 2048
 )
 
 // workspace holds the temporaries of one operation on a batch. It is large enough
