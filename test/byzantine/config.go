@@ -59,6 +59,8 @@ const (
 	WithheldReport       Event = "withheld-report"
 	SentAlteredSync      Event = "sent-altered-sync"
 	SentAlteredEnvelope  Event = "sent-altered-envelope"
+	// SentFalseStoredMatches is a false answer to a joiner that replays its blocks.
+	SentFalseStoredMatches Event = "sent-false-stored-matches"
 )
 
 // Responses of honest parties.
@@ -202,6 +204,9 @@ const (
 	ForgeRecoveryData Behavior = "forge-recovery-data"
 	// ObstructTransfers answers requests for blocks late, and floods the peers with requests of its own.
 	ObstructTransfers Behavior = "obstruct-transfers"
+	// OmitMatches tells a joiner that every request ID is unused, and InventMatches that each envelope has another one's entry.
+	OmitMatches   Behavior = "omit-matches"
+	InventMatches Behavior = "invent-matches"
 	// Flood sends oversized, far-future and junk messages on every lane.
 	Flood Behavior = "flood"
 )

@@ -46,7 +46,10 @@ func (p *Proxy) getRewriters(l *link) (outbound, inbound rewriter) {
 		consensusLink := &consensusLink{Proxy: p, link: l}
 		return consensusLink.rewriteOutbound, consensusLink.observeInbound
 	case transport.LaneControl:
-		return rewriteMessage(p.rewriteControl), rewriteMessage(func(message *wire.Control) bool { return p.answerQueries(l.peer, message) })
+		return rewriteMessage(p.rewriteControl), rewriteMessage(func(message *wire.Control) bool {
+			p.answerMatchQueries(l, message)
+			return p.answerQueries(l.peer, message)
+		})
 	case transport.LaneEnvelopes:
 		return func(frame []byte) []byte { return p.rewriteEnvelope(l, frame) }, forwardUnchanged
 	case transport.LaneStore:

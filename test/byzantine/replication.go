@@ -98,6 +98,7 @@ func isOld(envelope *protocol.Envelope) bool {
 
 func (p *Proxy) rewriteStoreResponse(response *wire.StoreResponse) bool {
 	p.delayStoreResponse(response)
+	p.rewriteStoredMatches(response)
 	if len(response.Frames) > 0 && p.recordAction(ForgeRecoveryData) {
 		frame := response.Frames[len(response.Frames)/2]
 		frame[len(frame)/2] ^= 1
