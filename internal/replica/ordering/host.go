@@ -117,7 +117,7 @@ func New(configuration Config, last protocol.FinalizedBlock) (_ *Host, err error
 		},
 	}
 	h := &Host{
-		config: configuration, metrics: newMetrics(configuration.Metrics), resolver: resolver.New(configuration.Store, configuration.Machine),
+		config: configuration, metrics: newMetrics(configuration.Metrics), resolver: resolver.New(configuration.Store, configuration.Machine, configuration.Transfer.ReportBlocked),
 		events: make(chan func(time.Time)), stopped: make(chan struct{}),
 		outputs: make(chan consensus.Output, maxPendingOutputs), spoolBatches: make(chan spoolBatch, 1),
 		headerRequests: make(chan uint64, 1), ranges: make(chan []protocol.EnvelopeLocation, maxOpenRanges),

@@ -48,7 +48,7 @@ func newStoredEnvelope(t *testing.T) storedEnvelope {
 	envelope := assert.RequireValue(protocol.ParseEnvelope(builder.Sign(identities.Genesis.ClusterID(), time.Now(), protocoltest.DeriveKey("backend"))))
 	block := &protocol.Block{Version: protocol.BlockVersion5, Height: 1, Envelopes: []protocol.EnvelopeRef{{Digest: envelope.Digest, Origin: 1, Size: uint32(len(envelope.Bytes))}}}
 	assert.RequireNoError(t, store.AppendBlock(protocol.FinalizedBlock{Block: block}, [][]byte{envelope.Frame}))
-	return storedEnvelope{resolver.New(store, machine), store, machine, block, machine.Prepare(envelope)}
+	return storedEnvelope{resolver.New(store, machine, nil), store, machine, block, machine.Prepare(envelope)}
 }
 
 // Apply has skipped the envelope, so the block's record covers none of the log.

@@ -24,19 +24,22 @@ const (
 	// maxSubmitterReads bounds one submitter's part of the queue for the archive, so the submitters take turns.
 	maxSubmitterReads = 64
 	maxRetryDelay     = time.Second
+	// A finalized envelope is reported as blocked once it has waited for its entries for blockedTimeout.
+	blockedTimeout = 5 * time.Second
 )
 
 // Resolver is safe for concurrent use.
 type Resolver struct {
-	store   *storage.Store
-	machine *state.Machine
+	store         *storage.Store
+	machine       *state.Machine
+	reportBlocked func() (withdraw func())
 	// submitterReads maps the ID of each submitter with an accepted envelope to its *semaphore.Weighted.
 	submitterReads sync.Map
 }
 
-// New returns a resolver for the envelopes that machine prepares.
-func New(store *storage.Store, machine *state.Machine) *Resolver {
-	return &Resolver{store: store, machine: machine}
+// New returns a resolver for the envelopes that machine prepares. reportBlocked is transfer.Service.ReportBlocked.
+func New(store *storage.Store, machine *state.Machine, reportBlocked func() (withdraw func())) *Resolver {
+	return &Resolver{store: store, machine: machine, reportBlocked: reportBlocked}
 }
 
 // Inspect returns what the search on this party's disk has found so far, and the envelope's old positions.
@@ -66,11 +69,13 @@ type Task struct {
 	// supplySignal follows each change of supply, which is nil until a peer claims to hold the entries.
 	supply       atomic.Pointer[mempool.Supply]
 	supplySignal chan struct{}
+	// finalized is closed with the first supply that says so.
+	finalized chan struct{}
 }
 
 // NewTask returns a task that does nothing before Run.
 func (r *Resolver) NewTask(prepared *state.Prepared) *Task {
-	return &Task{resolver: r, prepared: prepared, answers: make(chan matches.Answer, 1), supplySignal: make(chan struct{}, 1)}
+	return &Task{resolver: r, prepared: prepared, answers: make(chan matches.Answer, 1), supplySignal: make(chan struct{}, 1), finalized: make(chan struct{})}
 }
 
 // AddAnswer takes the envelope's element of mempool.Core.TakeProvenAnswers.
@@ -83,7 +88,9 @@ func (t *Task) AddAnswer(answer matches.Answer) {
 
 // AddSupply takes an element of mempool.Output.Supplies.
 func (t *Task) AddSupply(supply mempool.Supply) {
-	t.supply.Store(&supply)
+	if previous := t.supply.Swap(&supply); supply.IsFinalized && (previous == nil || !previous.IsFinalized) {
+		close(t.finalized)
+	}
 	wait.SendSignal(t.supplySignal)
 }
 
@@ -107,6 +114,7 @@ func (t *Task) Run(ctx context.Context, known mempool.Resolution, report func(me
 			case answer := <-t.answers:
 				store.AddAnswer(t.resolver.machine.GetProbe(t.prepared), answer)
 			case <-store.GetIndexCompleted():
+				report(mempool.Resolution{NeedsEntries: true})
 			case <-ctx.Done():
 			}
 		}
@@ -117,7 +125,7 @@ func (t *Task) Run(ctx context.Context, known mempool.Resolution, report func(me
 func (t *Task) fetchEntries(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	var fetchers sync.WaitGroup
-	for _, fetch := range []func(context.Context){t.fetchFromArchive, t.fetchFromPeers} {
+	for _, fetch := range []func(context.Context){t.fetchFromArchive, t.fetchFromPeers, t.watchFinalized} {
 		fetchers.Go(func() {
 			fetch(ctx)
 			cancel()
@@ -170,4 +178,17 @@ func (t *Task) fetchFromPeers(ctx context.Context) {
 			retry = time.After(backoff.NextDelay())
 		}
 	}
+}
+
+// watchFinalized reports the envelope as blocked if the peers have evicted its chunks and no archive answers.
+// Damaged data is no reason: a snapshot would only interrupt its repair.
+func (t *Task) watchFinalized(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-t.finalized:
+	}
+	if wait.SleepFor(ctx, blockedTimeout) == nil && t.resolver.inspectProbe(t.prepared).NeedsRemoteEntries {
+		defer t.resolver.reportBlocked()()
+	}
+	<-ctx.Done()
 }

@@ -24,6 +24,8 @@ type ProbeState struct {
 	KeysDigest protocol.Digest
 	// UnreadCount is positive if CompleteProbe must fetch about that many entries, or repeat a failed search.
 	UnreadCount int
+	// NeedsRemoteEntries is true if one of those entries is not on this party's disk, as opposed to damaged.
+	NeedsRemoteEntries bool
 	// OldChunkCount is the number of chunks with an old match. It is 0 before block version 5.
 	OldChunkCount int
 	// OldPositions has, in no order, the IDs with an old match or with a candidate that must be fetched.
@@ -49,6 +51,7 @@ func (x *requestIndex) InspectProbe(probe *Probe, notAfterMS uint64) (state Prob
 		return ProbeState{Prefix: matches.Prefix{Size: size, Root: root}, KeysDigest: probe.getKeysDigest()}
 	}
 	state.UnreadCount = len(found.candidates) + len(found.stated)
+	state.NeedsRemoteEntries = slices.ContainsFunc(found.listUnreadEntries(), func(index uint64) bool { return !x.log.isEntryHeldLocally(index) })
 	if x.canonicalKeysBegin.Load() == 0 {
 		return state
 	}

@@ -53,3 +53,10 @@ func (s *Service) FetchAnswer(ctx context.Context, query matches.Query) (matches
 		}
 	}
 }
+
+// ReportBlocked makes WaitForSnapshot take any later snapshot, until the caller calls withdraw. It is
+// for a finalized envelope whose old entries no source supplies, which the snapshot would skip.
+func (s *Service) ReportBlocked() (withdraw func()) {
+	s.blockedCount.Add(1)
+	return func() { s.blockedCount.Add(-1) }
+}

@@ -38,6 +38,8 @@ type Service struct {
 	membership atomic.Pointer[protocol.Membership]
 	// requesters maps each authenticated key to the *requester that serves it.
 	requesters sync.Map
+	// blockedCount is the number of open calls of ReportBlocked.
+	blockedCount atomic.Int64
 
 	mutex sync.Mutex // guards the fields below
 	peers [protocol.PartyCount + 1]peer

@@ -109,7 +109,7 @@ func (s *Service) recordEnvelopes(envelopes []*protocol.Envelope) {
 }
 
 // WaitForSnapshot returns the arguments of storage.InstallSnapshot for a snapshot that three
-// parties offer and that is far ahead of store, or nil once ctx has ended. It asks only while isBehind.
+// parties offer and that is far ahead of store, or nil once ctx has ended. It asks only while isBehind, or while a block is reported as blocked.
 func (s *Service) WaitForSnapshot(ctx context.Context, store *storage.Store, isBehind func() bool) *paged.Snapshot {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -117,7 +117,7 @@ func (s *Service) WaitForSnapshot(ctx context.Context, store *storage.Store, isB
 	download := new(pageDownload)
 	fetched := make(chan *paged.Snapshot, protocol.PartyCount)
 	s.pollEachPeer(ctx, func(peer protocol.PartyID) bool {
-		if !isBehind() {
+		if !isBehind() && s.blockedCount.Load() == 0 {
 			return false
 		}
 		snapshot := s.pollSnapshots(ctx, store, peer, &tally, download)
@@ -177,7 +177,8 @@ func (s *Service) pollSnapshots(ctx context.Context, store *storage.Store, peer 
 	agreed := tally.recordOffers(peer, response.Snapshots)
 	tally.recordAbsence(peer, response.LastAbsentHeight)
 	isNeeded := func() bool {
-		return s.isFarAhead(agreed.Height, agreed.TreeSize, store) || agreed.Height > store.GetHeight() && tally.isReplayBlocked(store.GetHeight())
+		isBlocked := s.blockedCount.Load() > 0 || tally.isReplayBlocked(store.GetHeight())
+		return s.isFarAhead(agreed.Height, agreed.TreeSize, store) || agreed.Height > store.GetHeight() && isBlocked
 	}
 	if !isNeeded() {
 		return nil

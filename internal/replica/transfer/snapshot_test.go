@@ -141,6 +141,29 @@ func TestSnapshotIsTakenIfPeersLackTheBlocks(t *testing.T) {
 	}
 }
 
+func TestSnapshotIsTakenWhileAnEnvelopeIsBlocked(t *testing.T) {
+	store := newTestStore(t, 0)
+	snapshot := assert.RequireValue(store.ReadSnapshot(0))
+	digest := sha256.Sum256(snapshot)
+	offer := &wire.SnapshotOffer{Height: 9, TreeSize: 100, ByteCount: uint64(len(snapshot)), Digest: digest[:]}
+	client := startClient(t, identities.Genesis, func(_ protocol.PartyID, conn *transport.Conn) {
+		for conn.Receive(new(wire.StoreRequest)) == nil {
+			conn.Send(&wire.StoreResponse{Snapshots: []*wire.SnapshotOffer{offer}, Records: EncodeRecords([][]byte{snapshot})})
+		}
+	})
+	withdraw := client.ReportBlocked()
+	if client.WaitForSnapshot(t.Context(), store, func() bool { return false }) == nil {
+		t.Fatal("a party with a blocked envelope takes no snapshot")
+	}
+	withdraw()
+	var tally offerTally
+	for peer := protocol.PartyID(1); peer <= 4; peer++ {
+		if client.pollSnapshots(t.Context(), store, peer, &tally, new(pageDownload)) != nil {
+			t.Fatal("a party takes a snapshot that is near, although no envelope is blocked")
+		}
+	}
+}
+
 func TestTwoPeersCannotRaiseArchivedHeight(t *testing.T) {
 	heights := [...]uint64{1: 1 << 60, 2: 1 << 60, 3: 65535, 7: 0}
 	client := startClient(t, identities.Genesis, func(party protocol.PartyID, conn *transport.Conn) {

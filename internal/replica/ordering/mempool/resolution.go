@@ -112,7 +112,7 @@ func (c *Core) TakeProvenAnswers() []matches.Answer {
 	return answers
 }
 
-// UpdateResolution reports that an unresolved envelope is resolved now, or that it has a Question. It ignores one that is not held.
+// UpdateResolution replaces the Resolution of an unresolved envelope. It ignores one that is not held.
 func (c *Core) UpdateResolution(digest protocol.Digest, resolution Resolution) {
 	target := c.entries[digest]
 	if target == nil || target.envelope == nil || target.isResolved {
