@@ -97,7 +97,7 @@ func (x *requestIndex) startProbe(ids [][]byte, includesAllSpellings bool, recor
 	probe.running.Go(func() {
 		probe.setKeys(includesAllSpellings)
 		if recorded != nil && recorded.KeysDigest == probe.getKeysDigest() {
-			probe.findings.Store(&findings{end: recorded.TreeSize, stated: recorded.Indexes, restsOnAnswers: recorded.RestsOnAnswers})
+			probe.findings.Store(recorded.buildFindings(x.log.GetSize()))
 		} else if found, err := x.searchRuns(probe); err == nil {
 			probe.findings.Store(&found)
 		}

@@ -43,6 +43,16 @@ func (f *findings) buildResolution(digest, keysDigest protocol.Digest) Resolutio
 	return Resolution{digest, keysDigest, f.end, f.restsOnAnswers, slices.Compact(indexes)}
 }
 
+// buildFindings leaves out the matches that a log of size entries lacks, because a replay prepares blocks before it
+// has applied their predecessors. ResolveProbe then finds those among the newest entries.
+func (r *Resolution) buildFindings(size uint64) *findings {
+	found := &findings{end: r.TreeSize, stated: r.Indexes, restsOnAnswers: r.RestsOnAnswers}
+	if count, _ := slices.BinarySearch(r.Indexes, size); count < len(r.Indexes) {
+		found.end, found.stated = size, r.Indexes[:count]
+	}
+	return found
+}
+
 // buildAnswer requires HasIndexedPrefix.
 func (r *Resolution) buildAnswer(question matches.Question) matches.Answer {
 	if r.RestsOnAnswers || r.Digest != question.Digest || r.KeysDigest != question.KeysDigest || r.TreeSize < question.Prefix.Size {

@@ -229,6 +229,20 @@ func TestRecordAnswersOnlyForWhatWasSearched(t *testing.T) {
 	}
 }
 
+// A replay prepares the block of a retry before it has applied that of the request.
+func TestRecordCanListEntriesThatAreNotReplayedYet(t *testing.T) {
+	store, ids := openTestStore(t, t.TempDir()), convertIDs("first", "second")
+	searched := store.ProbeRequests(ids)
+	assert.RequireValue(store.ResolveProbe(searched))
+	assert.RequireNoError(t, store.AppendEntries(0, 0, []Entry{newRequestEntry("first")}))
+	probe := store.NewRecordedProber(&Resolution{KeysDigest: searched.getKeysDigest(), TreeSize: 2, Indexes: []uint64{0, 1}}).ProbeRequests(ids)
+	assert.RequireNoError(t, store.ResolveStored(probe, new(protocol.Envelope), 2))
+	assert.RequireNoError(t, store.AppendEntries(0, 0, []Entry{newRequestEntry("second")}))
+	if found := listMatchedIDs(t, store, probe); !slices.Equal(found, []string{"first", "second"}) {
+		t.Errorf("the probe finds %q, expected both IDs", found)
+	}
+}
+
 func TestOnlyTheLatestRecordsAreRetained(t *testing.T) {
 	store := openTestStore(t, t.TempDir())
 	probe := store.ProbeRequests(convertIDs("id"))

@@ -1,11 +1,13 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/suite"
 )
 
 // startJoiners restarts the parties as joiners.
@@ -199,4 +201,21 @@ func TestSubmittersOfOldEnvelopesTakeTurns(t *testing.T) {
 	if !s.runUntil(2500*time.Millisecond, func() bool { return retry.finalizedAt[getLeaders(s)[0].index] != 0 }) {
 		t.Error("a retry waits for more than two of another submitter's envelopes")
 	}
+}
+
+func TestScatteredRetriesBesideAJoinerKeepPromisedLatency(t *testing.T) {
+	t.Parallel()
+	s := startCluster(t, 30*time.Millisecond)
+	startJoiners(t, s, selectParties(s, 1))
+	forEachHost(s, selectParties(s, 3, 4), func(h *simHost) { h.withholdsSignatures = true })
+	measureLatencies(t, s, 3*time.Second)
+	for delay := time.Duration(0); delay < 4*time.Second; delay += 100 * time.Millisecond {
+		s.scheduleAction(delay, func() { s.submitRetries("faulty", 0, 7).recentChunkCount = 2048 })
+	}
+	suite.ExpectFailure(t, suite.KnownBug{Name: "joiner-scattered-retries"}, func() error {
+		if p99 := getP99(measureLatencies(t, s, 4*time.Second)); p99 >= promisedLatency {
+			return fmt.Errorf("p99 is %s, expected under %s", p99, promisedLatency)
+		}
+		return nil
+	})
 }

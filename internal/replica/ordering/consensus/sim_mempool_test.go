@@ -22,8 +22,9 @@ type simEnvelope struct {
 	*protocol.Envelope
 	submittedAt time.Duration
 	// matchIndexes are the entries that have its request IDs, in ascending order.
-	matchIndexes  []uint64
-	oldChunkCount int
+	matchIndexes []uint64
+	// oldChunkCount of their chunks are old. Only a joiner lacks the recentChunkCount others.
+	oldChunkCount, recentChunkCount int
 	// finalizedAt is when each host last had its final block with all envelopes, or zero.
 	finalizedAt [maxSimHosts]time.Duration
 

@@ -116,7 +116,7 @@ func (h *simHost) fetchFromPeers(supply mempool.Supply) {
 		return hasEntries && peer.core != nil && !s.network.blocked[peer.index][h.index] && !s.adversary.parties.Contains(peer.id)
 	}
 	if task.isFetching = slices.ContainsFunc(s.hosts, isSource); task.isFetching {
-		r.linkFreeAt = max(r.linkFreeAt, s.now) + time.Duration(envelope.oldChunkCount)*linkTimePerChunk
+		r.linkFreeAt = max(r.linkFreeAt, s.now) + time.Duration(envelope.oldChunkCount+envelope.recentChunkCount)*linkTimePerChunk
 		h.scheduleAction(r.linkFreeAt-s.now+2*s.network.delay, func() { h.finishTask(index) })
 	} else if supply.HasHonestHolder {
 		h.scheduleAction(200*time.Millisecond, func() { h.fetchFromPeers(supply) })
