@@ -71,6 +71,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Storage layout](storage-layout.md)
 - [A log for years](long-log.md)
 - [A log for ten years: a design](ten-year-log.md)
+- [Resolving request IDs before the vote](resolution.md)
 - [The store's components, a fixed memory for filters, and a bounded status](store-components.md)
 - [The joiner: counting before the index is complete](joiner.md)
 - [The cost of an index read outside the page cache](cold-index-reads.md)

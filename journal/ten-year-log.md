@@ -91,37 +91,16 @@ Four days add 8 GB to it at the average rate, and 600 GB at the peak. A joiner's
 
 ### Messages
 
-The `control` lane carries them, because a bulk response on the `store` lane would delay a vote. A party sends a query only to a peer whose heartbeat has `indexed_size` ≥ S.
-
-```proto
-message MatchQuery {
-  uint64 tree_size = 1;           // S
-  bytes root = 2;                 // of the first S entries
-  uint32 rules_version = 3;       // the definition of index keys and lookup keys; 5
-  repeated bytes digests = 4;     // at most 256 envelopes and 18,432 lookup keys, which one envelope can have
-  repeated uint64 heights = 5;    // for each, the block that has it, or 0
-}
-message MatchAnswer {
-  uint64 tree_size = 1;
-  bytes root = 2;
-  uint32 rules_version = 3;
-  bytes digest = 4;
-  repeated uint64 indexes = 5;    // the matches below S: confirmed, ascending, without repetition
-  bool is_known = 6;              // false, and no indexes, if the peer cannot answer
-  bytes keys_digest = 7;          // an answer with another one than the joiner computes is unknown
-}
-```
-
-The heartbeat gets `indexed_size`: the size up to which the sender's own index covers every entry from 0. `RecordRange` gets `local_only`.
+`MatchQuery` and `MatchAnswer` are in [`mesh.proto`](../proto/mesh.proto). Both have S, its root, the envelope's digest and the keys digest. The `control` lane carries them, because a bulk response on the `store` lane would delay a vote.
+Only a replay asks on the `store` lane. The heartbeat gets `unindexed_size`, which is S at a joiner. `RecordRange` gets `local_only`.
 
 A peer answers only if its own index covers [0, S), its tree has that root at S, and it has read every candidate. It starts from the probe that it has made for the envelope anyway,
-or from the block's [resolution record](#a-restart-in-5-s) if that marks the envelope as searched, so a joiner normally causes no disk read. Both state their **searched size**: the size up to which the party's own index was searched from 0.
-**If that is below S, the peer searches the rest first.** Today's probe ends with the runs, so this is the usual case for a recent snapshot. An answer with more than 1,024 indexes travels on the `store` lane. Any other probe is charged to the requester's transfer budget, 4 KiB for each key.
-It keeps a query for an envelope that has not arrived for one grace period, at most 4,096 for each peer.
+or from the block's [resolution record](#a-restart-in-5-s), so a joiner normally causes no disk read. Both state the size up to which the party's own index was searched from 0.
+**If that is below S, the peer searches the rest first.** A probe ends with the runs, so this is the usual case for a recent snapshot. A new probe is charged to the requester's transfer budget.
 
-The joiner asks all such peers when the envelope arrives. It asks a peer again when that peer acknowledges the envelope, and after a backoff. The tally is part of the mempool's core, so the simulation covers it.
+The joiner asks all peers when the envelope arrives. It asks a peer again when that peer acknowledges the envelope, and after a backoff. The tally is part of the mempool's core, so the simulation covers it.
 It keeps the first known answer of each party, and is decided by three equal ones. The joiner then fetches the listed chunks and their branches, and computes their index keys itself.
-That takes one round trip for fresh IDs, half of which overlaps the proposal, and two for retries. So a quorum that needs a joiner is about 15 ms slower.
+That takes one round trip for fresh IDs, and two for retries. In the simulation, a quorum that needs two joiners is 29 ms slower than one of any five of seven parties.
 
 ### Safety
 
@@ -162,17 +141,14 @@ Whatever removes a copy of the data waits until all are complete, and a departin
 
 `Apply` reads with reach `Local`, and the mempool hands a block to the chain only when each envelope is **resolved**: its matches below the end of the index's runs are known, and their chunks are local or held.
 
-1. Intake searches the index, in parallel with the spool's fsync. A candidate below the first entry that is not old makes the envelope an **old envelope**. Its chunks are read with reach `Peers`, appended to `held/` unless their segment is local, and synced.
-2. **A replica acknowledges an envelope, and votes for a block, only when that envelope, or each of the block's, is resolved.** The leader's proposal is a vote, so the leader never proposes an old envelope early, and a joiner none.
-   A leader that has not resolved a ready envelope may still propose it by digest, as today, because every notarization has two other honest voters.
-3. Five acknowledgements mean that three honest parties hold the chunks on disk. A party that lacks them asks those that have acknowledged, with `local_only`, beside its own archive.
-4. An acknowledgement states `old_chunk_count`. If the third-highest count is positive, the envelope becomes ready only with seven acknowledgements, or after one grace period and the transfer time of that many chunks.
-   So a party with a slow bucket has fetched them from its peers before a block waits for its vote. The waits of several envelopes add up, because they share one link. The leader's timer starts at that moment too.
-   **Voters enforce the wait,** or a faulty leader could finalize the envelope with three resolved parties, and then leave every later receipt to wait for the other two. A party votes for a block with an old envelope only once that is ready in its own view,
-   and only if the block's old envelopes have at most 2,048 old chunks by its own count, or the block has only one. Three honest voters have then sent their acknowledgements early enough for the others to fetch.
-5. An unresolved envelope counts against its submitter's quota, and expires like any other. The permits for intake, 64 reads at a time, serve the submitters in turn.
-   An old envelope's other requests wait with it. So each party reports the positions whose ID or `replaces` is old to the client as soon as it has searched the index. With three reports, the SDK at once sends the requests that none of them lists in a new envelope, which costs those one round trip. A retry is always safe.
-   The first envelope can still log such a request. So the SDK holds back a refusal from the second until the first has an outcome or has expired, and returns `unavailable` if the call ends before that.
+1. Intake searches the index. A match that is old at the envelope's `not_after` makes it an **old envelope**. Chunks that are not local are read from the own archive, appended to `held/`, and synced.
+2. **A replica acknowledges an envelope, and votes for a block, only when that envelope, or each of the block's, is resolved.** The leader never proposes an old or unresolved envelope early.
+   It may still propose a ready one by digest, as today, because every notarization has two other honest voters.
+3. Five acknowledgements mean that three honest parties hold the chunks on disk. A party that lacks them asks its peers, with `local_only`, beside its own archive.
+4. The acknowledgement of an old envelope is provisional until the other parties can have fetched its chunks. [Resolving request IDs](resolution.md#the-voters-wait) says why that replaced a wait of the leader and the voters.
+5. A submitter's old envelopes have their own quota, and expire like any other. The submitters take turns at the archive.
+   Each party reports the positions whose ID or `replaces` is old to the client. With three equal reports, the SDK sends the old requests and the others again, in two envelopes. A retry is always safe.
+   The first envelope can still log such a request. So a refusal counts only once the first envelope has refused it too, and the call otherwise returns `unavailable`.
    An earlier SDK ignores the reports. All requests of its envelope then wait for the bucket, and get `unavailable` if every bucket is down.
 
 If every bucket is down, an old envelope gets no five acknowledgements and is never proposed. Its caller gets `unavailable`, and nothing else waits. A faulty leader that proposes it gets no notarization, and is replaced, as for an envelope that it withholds.
@@ -310,8 +286,8 @@ Until the first block of version 5 is durable, a party must be able to return to
 | The components, the read path, store options, `filter_memory_mib` and its merge rule, the faster start | at once; no file changes |
 | Uploads, the catalog, reading through the archive, deleting segments of the chain, `resolutions/` | at once; the previous release ignores the new files, and `archived` is still written |
 | Segments of version 2 | with each table's first segment that begins after the activation |
-| `ids-recent/` with manifest 5 (S and its root), `MatchQuery`, `indexed_size` | with a snapshot of version 3. An older snapshot is installed as today. |
-| `held/` (a record is a chunk's number (8) and its encoding), `old_chunk_count`, rules 1 to 5 of old entries, `log/kept/`, `log/tags/`, deleting chunks | at the activation |
+| `ids-recent/` with manifest 5 (S and its root), `MatchQuery`, `unindexed_size` | with a snapshot of version 3. An older snapshot is installed as today. |
+| `held/` (a record is a chunk's number (8) and its encoding), provisional acknowledgements, rules 1 to 5 of old entries, `log/kept/`, `log/tags/`, deleting chunks | at the activation |
 | Snapshots of version 3, and their heights | after the first block of version 5 |
 
 A **segment of version 2** has the cluster ID (32) after the file header. Its checksums are seeded with the record's number plus the first 8 bytes of SHA-256(cluster ID ‖ table ID). The segment's number alone decides which version is expected, so
@@ -389,6 +365,7 @@ Packages in one row are independent. Each leaves the service working.
 |---|---|---|
 | A | The chain, log, index and snapshots are components, behind the interfaces `verifiable` and `repairable`, which are `Unit` in two parts. The sizes of the chain's segments and its retention are limits that tests lower. | `Reader` and `Source`. Reads are local, and only repairs ask the peers. They come with the first archive that is read through. |
 | B | `filter_memory_mib`, the merge rule, pacing and [cheaper reads](cold-index-reads.md) | |
+| D, H, I | [The resolver, a joiner's questions and old envelopes](resolution.md), with its departures from this design | |
 | G, J | [The joiner](joiner.md), with its status and its gates | `ids-spellings/` and `progress` 3, which were dropped |
 | F | a status that examines at most 2,048 files | segments of version 2; the saved inventory |
 
