@@ -7,25 +7,21 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"time"
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/operator/datadir"
 	"github.com/purlane/custody/internal/operator/storecheck"
-	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/replica/ordering/consensus"
 	"github.com/purlane/custody/internal/replica/storage"
-	"github.com/purlane/custody/internal/replica/transfer"
 	"github.com/purlane/custody/internal/verify/audit"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
 )
 
 type storeCommand struct {
-	Check   storeCheckCommand   `cmd:"" help:"Audit the store of a stopped replica and compare it with a published checkpoint."`
-	Open    storeOpenCommand    `cmd:"" help:"Print the private message and salt of one request."`
-	Archive storeArchiveCommand `cmd:"" help:"Move old messages to an archive directory."`
+	Check       storeCheckCommand       `cmd:"" help:"Audit the store of a stopped replica and compare it with a published checkpoint."`
+	Open        storeOpenCommand        `cmd:"" help:"Print the private message and salt of one request."`
+	InitArchive storeInitArchiveCommand `cmd:"" help:"Mark the location in the [archive] table as this party's archive."`
 }
 
 type storeFlags struct {
@@ -108,55 +104,31 @@ func (c *storeOpenCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	return json.NewEncoder(os.Stdout).Encode(opening)
 }
 
-type storeArchiveCommand struct {
-	storeFlags
-	Before      time.Time `required:"" format:"2006-01-02" placeholder:"YYYY-MM-DD" help:"Archive only messages from before this day (UTC)."`
-	To          string    `required:"" placeholder:"DIR" help:"The archive directory."`
-	SkipDamaged bool      `help:"Pass over blocks that are damaged or not fetched yet. Use it only if no party can supply them."`
-}
+type storeInitArchiveCommand struct{ storeFlags }
 
-func (c *storeArchiveCommand) Run(ctx context.Context) error {
+func (c *storeInitArchiveCommand) Run(ctx context.Context) error {
 	configuration, err := config.LoadReplica(c.Config)
 	if err != nil {
 		return err
 	}
+	if configuration.Archive == nil {
+		return fmt.Errorf("%s has no [archive] table", c.Config)
+	}
 	if err := datadir.CheckUser(configuration); err != nil {
 		return err
 	}
-	options := storage.ArchiveOptions{Destination: c.To, Before: c.Before, SkipsDamaged: c.SkipDamaged}
-	options.VerifyFinalization = func(block *protocol.Block, certificate []byte) error {
-		return consensus.VerifyFinalization(configuration.Membership, block, certificate)
+	options, err := storage.NewOptions(configuration)
+	if err != nil {
+		return err
 	}
-	summary, err := storage.ArchiveBlocks(ctx, storage.GetDirectory(configuration.DataDirectory), options)
-	if err == nil || summary.SegmentCount > 0 || summary.SkippedBlockCount > 0 {
-		c.printSummary(summary)
+	isCreated, err := storage.InitializeArchive(ctx, options.Archive.Bucket, options.Owner)
+	if err != nil {
+		return err
 	}
-	if damaged, isDamaged := errors.AsType[*storage.DamagedBlockError](err); isDamaged {
-		return fmt.Errorf("%w, or pass --skip-damaged", requestBlockRepair(ctx, configuration, damaged.Height, err))
+	if isCreated {
+		fmt.Printf("The archive now belongs to %s.\n", configuration.Party)
+	} else {
+		fmt.Printf("The archive already belongs to %s.\n", configuration.Party)
 	}
-	if foreign, isForeign := errors.AsType[*storage.ForeignSegmentError](err); isForeign {
-		return fmt.Errorf("%w, or move the file out of the store", requestBlockRepair(ctx, configuration, foreign.Height, err))
-	}
-	return err
-}
-
-// requestBlockRepair returns cause with the operator's next steps.
-func requestBlockRepair(ctx context.Context, configuration *config.Replica, height uint64, cause error) error {
-	if transfer.RequestRepair(ctx, configuration, height) != nil {
-		cause = fmt.Errorf("%w; start the replica", cause)
-	}
-	return fmt.Errorf("%w; repeat this command. If no peer holds the block, first copy its segment from another party's archive", cause)
-}
-
-func (c *storeArchiveCommand) printSummary(summary storage.ArchiveSummary) {
-	fmt.Printf("segments moved to %s: %d\nlast archived block: %d\n", c.To, summary.SegmentCount, summary.Height)
-	if summary.SkippedBlockCount > 0 {
-		fmt.Printf("blocks that this party did not hold, and that its archive lacks: %d\n", summary.SkippedBlockCount)
-	}
-	if summary.IncompleteSegmentCount > 0 {
-		fmt.Printf("incomplete segments that the archive also holds unchanged, as *.incomplete-*: %d\n", summary.IncompleteSegmentCount)
-	}
-	if summary.StopReason != "" {
-		fmt.Printf("nothing further was moved: %s\n", summary.StopReason)
-	}
+	return nil
 }

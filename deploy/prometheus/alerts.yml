@@ -140,8 +140,22 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} lacks old messages that are not archived, so planned work must wait."
+          summary: "{{ $labels.instance }} lacks old data or cannot rely on its archive, so planned work must wait."
           runbook: a-lost-disk
+      - alert: CustodyArchiveFailing
+        expr: custody_archive_failing == 1 or custody_archive_damaged_objects > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read, write or repair its archive."
+          runbook: a-failing-archive
+      - alert: CustodyArchiveBehind
+        expr: custody_archive_pending_segments > 0
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive of {{ $labels.instance }} has been behind for a day."
+          runbook: a-failing-archive
       - alert: CustodyStoreDamaged
         expr: custody_storage_damaged_ranges > 0 or increase(custody_storage_repairs_total[1d]) > 0
         labels: {severity: warning}

@@ -85,6 +85,16 @@ tests:
             exp_annotations: {summary: "a started from an old or empty disk and has not rejoined.", runbook: a-lost-disk}
   - interval: 1m
     input_series:
+      - {series: 'custody_archive_failing{instance="a"}', values: 0x10 1x5 0x10 1x30}
+    alert_rule_test:
+      - {alertname: CustodyArchiveFailing, eval_time: 35m}
+      - alertname: CustodyArchiveFailing
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "a cannot read, write or repair its archive.", runbook: a-failing-archive}
+  - interval: 1m
+    input_series:
       - {series: 'custody_storage_complete{instance="a"}', values: 1x20 0x30}
     alert_rule_test:
       - {alertname: CustodyStoreIncomplete, eval_time: 20m}
@@ -92,7 +102,7 @@ tests:
         eval_time: 27m
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
-            exp_annotations: {summary: "a lacks old messages that are not archived, so planned work must wait.", runbook: a-lost-disk}
+            exp_annotations: {summary: "a lacks old data or cannot rely on its archive, so planned work must wait.", runbook: a-lost-disk}
   - interval: 1m
     input_series:
       - {series: 'custody_voting{instance="a"}', values: 0x50}

@@ -33,6 +33,7 @@ type ReplicaFile struct {
 	PublicBandwidth
 	FilterMemoryMiB uint32         `toml:"filter_memory_mib,omitempty"`
 	PartyAddresses  PartyAddresses `toml:"party_addresses,omitempty"`
+	Archive         *ArchiveFile   `toml:"archive,omitempty"`
 }
 
 // minFilterMemoryMiB holds the filters of several flushes of the index.
@@ -67,6 +68,8 @@ type Replica struct {
 	PublicBandwidth         PublicBandwidth
 	// FilterBytes is the memory for the filters of the request ID index, or 0 for the store's default.
 	FilterBytes uint64
+	// Archive is nil if everything stays local.
+	Archive *Archive
 	// Endpoints holds party i at index i-1: the genesis address or the file's
 	// override. The replica's own entry reaches ListenAddress by default.
 	Endpoints [protocol.PartyCount]transport.Endpoint
@@ -93,6 +96,7 @@ func LoadSigner(path string) (*Signer, error) { return loadTOML(path, (*SignerFi
 // Validate checks the fields without reading the files that they name.
 func (f *ReplicaFile) Validate() error {
 	_, addressesErr := f.PartyAddresses.resolveAddresses()
+	_, archiveErr := f.Archive.parseFields()
 	return errors.Join(
 		f.validateFields(),
 		requireField("data_directory", f.DataDirectory),
@@ -101,6 +105,7 @@ func (f *ReplicaFile) Validate() error {
 		validateOptionalListenAddress("admin_listen_address", f.AdminListenAddress),
 		f.validateFilterMemory(),
 		addressesErr,
+		archiveErr,
 	)
 }
 
@@ -131,6 +136,9 @@ func (f *ReplicaFile) resolve(base baseDirectory) (*Replica, error) {
 		PublicBandwidth: PublicBandwidth{cmp.Or(f.BulkMbit, defaultPublicMbit), cmp.Or(f.ProofMbit, defaultPublicMbit)},
 		FilterBytes:     uint64(f.FilterMemoryMiB) << 20,
 		overrides:       overrides,
+	}
+	if replica.Archive, err = f.Archive.resolve(base, replica.DataDirectory); err != nil {
+		return nil, err
 	}
 	latest, err := loadEpochs(replica.DataDirectory, genesis)
 	if err != nil {

@@ -25,7 +25,7 @@ func TestLookupNeedsOnePartyWithTheMessage(t *testing.T) {
 		t.Fatal(refusal)
 	}
 	cluster.RequireNoError(t, running.Stop())
-	cluster.RequireNoError(t, largelog.ArchiveMessages(t.Context(), options.Directory, protocol.AllParties.Without(holder)))
+	cluster.RequireNoError(t, largelog.DiscardMessages(t.Context(), options.Directory, protocol.AllParties.Without(holder)))
 	running = cluster.Start(t, options)
 	running.WaitForParties(t, protocol.AllParties)
 	sdk := running.NewClient(t, nil)

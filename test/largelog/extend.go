@@ -37,7 +37,7 @@ type Options struct {
 	RequestsPerEnvelope, EnvelopesPerBlock uint64
 	// EmptyBlockCount blocks without envelopes follow the requests.
 	EmptyBlockCount uint64
-	// DiscardsMessages archives the blocks as it goes and deletes the archive, which halves the store.
+	// DiscardsMessages removes the old blocks as it goes, which halves the store.
 	DiscardsMessages bool
 	// Party, unless 0, is the only party whose data directory is used and changed.
 	// Equal stores get equal histories, so each machine can extend its own.
@@ -118,7 +118,7 @@ func ExtendLog(ctx context.Context, directory string, options Options) (err erro
 		return err
 	}
 	if e.DiscardsMessages {
-		if err := discardMessages(ctx, source); err != nil {
+		if _, err := discardMessages(source, e.store.ListSnapshots()); err != nil {
 			return err
 		}
 	}
@@ -145,7 +145,7 @@ func (e *extender) appendBlocks(ctx context.Context, storeDirectory string) erro
 	})
 	stages.Go(func() (err error) {
 		for e.DiscardsMessages && err == nil && wait.SleepFor(discarding, discardInterval) == nil {
-			err = discardMessages(ctx, storeDirectory)
+			_, err = discardMessages(storeDirectory, e.store.ListSnapshots())
 		}
 		return err
 	})

@@ -182,6 +182,12 @@ func (c *Cluster) describeSuspicions() []string {
 	return lines
 }
 
+var archiveProblems = map[status.ArchiveState]string{
+	status.ArchiveVerifying:    "its archive is being listed or repaired",
+	status.ArchiveFailing:      "its archive is failing; the replica's log has the cause",
+	status.ArchiveUnconfigured: "it has deleted archived data, but its configuration has no [archive] table",
+}
+
 func (c *Cluster) describeStores() (lines []string) {
 	for _, party := range c {
 		if party.Report == nil {
@@ -197,6 +203,9 @@ func (c *Cluster) describeStores() (lines []string) {
 			lines = append(lines, fmt.Sprintf("%s: blocks that only other parties' archives hold: %d", party.Party, count))
 		} else if count > 0 {
 			lines = append(lines, fmt.Sprintf("%s: old messages are incomplete; blocks to fetch: %d", party.Party, count))
+		}
+		if problem := archiveProblems[party.Report.Storage.Archive]; problem != "" {
+			lines = append(lines, fmt.Sprintf("%s: %s", party.Party, problem))
 		}
 		if count := party.Report.Storage.DamagedRangeCount; count > 0 {
 			lines = append(lines, fmt.Sprintf("%s: damaged ranges to repair: %d", party.Party, count))

@@ -25,7 +25,12 @@ func OpenStore(configuration *config.Replica, logger *slog.Logger) (*storage.Sto
 	if err := CheckUser(configuration); err != nil {
 		return nil, err
 	}
-	store, err := storage.Open(directory, logger, nil)
+	options, err := storage.NewOptions(configuration)
+	if err != nil {
+		return nil, err
+	}
+	options.Logger = logger
+	store, err := storage.OpenOffline(directory, options)
 	if err != nil {
 		return nil, err
 	}
@@ -40,7 +45,7 @@ func OpenStore(configuration *config.Replica, logger *slog.Logger) (*storage.Sto
 func ReadOpening(ctx context.Context, configuration *config.Replica, logger *slog.Logger, query *wire.OpeningQuery) (index uint64, record storage.Record, err error) {
 	store, err := OpenStore(configuration, logger)
 	if err == nil {
-		index, record, err = transfer.ReadOpening(store, query)
+		index, record, err = transfer.ReadOpening(ctx, store, query)
 		return index, record, errors.Join(err, store.Close())
 	} else if !errors.Is(err, syscall.EWOULDBLOCK) {
 		return 0, record, err

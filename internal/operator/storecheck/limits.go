@@ -15,15 +15,16 @@ import (
 // limit whose messages the store does not hold.
 func CheckLimits(ctx context.Context, store *storage.Store) (skippedCount uint64, err error) {
 	var index uint64
+	reader := store.NewReader(ctx, storage.ReachBackground)
 	checker := governance.Checker{ReadMessage: func() ([]byte, error) {
-		records, err := store.ReadRecords([]uint64{index})
+		records, err := reader.ReadRecords([]uint64{index})
 		if err != nil {
 			return nil, err
 		}
 		return records[0].Attachment[receipt.SaltSize:], nil
 	}}
 	for ; index < store.GetSize() && ctx.Err() == nil; index++ {
-		entry, err := store.ReadEntry(index)
+		entry, err := reader.ReadEntry(index)
 		if err == nil {
 			err = checker.CheckEntry(entry)
 		}

@@ -25,7 +25,7 @@ func (r earlyReplacement) String() string {
 
 // replacementCheck collects the early replacements of a log. Its entries may arrive concurrently, in any order.
 type replacementCheck struct {
-	store *storage.Store
+	store *storage.Reader
 	mutex sync.Mutex
 	found []earlyReplacement
 	// ruleIndex is that of the first rules entry that forbids them, or 0.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/storage"
@@ -33,14 +34,16 @@ func CheckStore(ctx context.Context, store *storage.Store, policy *receipt.Polic
 	}
 	head := receipt.Checkpoint{Origin: policy.Log.Name}
 	head.Size, head.Root = store.GetTreeHead()
-	replacements := &replacementCheck{store: store}
+	reader := store.NewReader(ctx, storage.ReachBackground)
+	replacements := &replacementCheck{store: reader}
+	var skippedMessageCount atomic.Uint64
 	summary, err := audit.CheckEntries(ctx, policy, head, func(_ context.Context, bundleIndex uint64) ([][]byte, error) {
-		return readBundle(store, replacements, bundleIndex*logclient.TileWidth, min((bundleIndex+1)*logclient.TileWidth, head.Size))
+		return readBundle(store, store.NewReader(ctx, storage.ReachBackground), replacements, &skippedMessageCount, bundleIndex*logclient.TileWidth, min((bundleIndex+1)*logclient.TileWidth, head.Size))
 	}, progress)
 	if err != nil {
 		return nil, err
 	}
-	if root, err := checkUpperNodes(store, 0, head.Size); err != nil {
+	if root, err := checkUpperNodes(reader, 0, head.Size); err != nil {
 		return nil, err
 	} else if root != head.Root {
 		return nil, fmt.Errorf("the entries have root %x, the stored tree head has %x", root, head.Root)
@@ -51,7 +54,10 @@ func CheckStore(ctx context.Context, store *storage.Store, policy *receipt.Polic
 	}
 	summary.Warnings = append(summary.Warnings, warnings...)
 	if absentCount > 0 {
-		summary.Warnings = append(summary.Warnings, fmt.Sprintf("%d blocks and their messages were not checked, because they are archived or not fetched yet", absentCount))
+		summary.Warnings = append(summary.Warnings, fmt.Sprintf("%d blocks were not checked, because they are archived or not fetched yet", absentCount))
+	}
+	if count := skippedMessageCount.Load(); count > 0 {
+		summary.Warnings = append(summary.Warnings, fmt.Sprintf("%d messages were not checked, because neither the store nor its archive supplied them", count))
 	}
 	if err := checkHistory(ctx, store, head, reference, client); err != nil {
 		return nil, err
@@ -74,7 +80,7 @@ func checkHistory(ctx context.Context, store *storage.Store, head, reference rec
 	switch {
 	case reference.Size <= head.Size:
 		var err error
-		if storedRoot, err = store.ReadSubtreeHash(0, reference.Size); err != nil {
+		if storedRoot, err = store.NewReader(ctx, storage.ReachBackground).ReadSubtreeHash(0, reference.Size); err != nil {
 			return err
 		}
 	case client == nil:
@@ -94,25 +100,26 @@ func checkHistory(ctx context.Context, store *storage.Store, head, reference rec
 
 // readBundle returns the entries [begin, end) after checking the stored hashes
 // of each and of all together, and the private data of the requests.
-func readBundle(store *storage.Store, replacements *replacementCheck, begin, end uint64) ([][]byte, error) {
+func readBundle(store *storage.Store, reader *storage.Reader, replacements *replacementCheck, skippedMessageCount *atomic.Uint64, begin, end uint64) ([][]byte, error) {
 	entries, leafHashes := make([][]byte, end-begin), make([][32]byte, end-begin)
 	for index := begin; index < end; index++ {
-		entry, err := store.ReadEntry(index)
+		entry, err := reader.ReadEntry(index)
 		if err != nil {
 			return nil, err
 		}
 		entries[index-begin], leafHashes[index-begin] = entry, receipt.HashLeaf(entry)
-		if err := errors.Join(checkNode(store, index, index+1, leafHashes[index-begin]), checkAttachment(store, replacements, index), checkRequestID(store, index, entry)); err != nil {
+		if err := errors.Join(checkNode(reader, index, index+1, leafHashes[index-begin]), checkAttachment(reader, replacements, skippedMessageCount, index), checkRequestID(store, index, entry)); err != nil {
 			return nil, err
 		}
 	}
-	return entries, checkNode(store, begin, end, receipt.HashTree(leafHashes))
+	return entries, checkNode(reader, begin, end, receipt.HashTree(leafHashes))
 }
 
-// checkAttachment passes over a message that is archived or not fetched yet.
-func checkAttachment(store *storage.Store, replacements *replacementCheck, index uint64) error {
+// checkAttachment passes over a message that neither the store nor its archive supplies.
+func checkAttachment(store *storage.Reader, replacements *replacementCheck, skippedCount *atomic.Uint64, index uint64) error {
 	records, err := store.ReadRecords([]uint64{index})
 	if errors.Is(err, storage.ErrMessageUnavailable) {
+		skippedCount.Add(1)
 		return nil
 	}
 	if err == nil && records[0].Entry[0] == receipt.TypeRequest {
@@ -136,7 +143,7 @@ func checkRequestID(store *storage.Store, index uint64, entry []byte) error {
 	return err
 }
 
-func checkNode(store *storage.Store, begin, end uint64, expected [32]byte) error {
+func checkNode(store *storage.Reader, begin, end uint64, expected [32]byte) error {
 	stored, err := store.ReadSubtreeHash(begin, end)
 	if err == nil && stored != expected {
 		err = fmt.Errorf("the stored hash of entries [%d, %d) is %x, expected %x", begin, end, stored, expected)
@@ -146,7 +153,7 @@ func checkNode(store *storage.Store, begin, end uint64, expected [32]byte) error
 
 // checkUpperNodes checks the stored nodes above the bundles, and returns the
 // hash of [begin, end).
-func checkUpperNodes(store *storage.Store, begin, end uint64) ([32]byte, error) {
+func checkUpperNodes(store *storage.Reader, begin, end uint64) ([32]byte, error) {
 	if end-begin <= logclient.TileWidth {
 		return store.ReadSubtreeHash(begin, end)
 	}

@@ -52,7 +52,7 @@ func TestOpenEntry(t *testing.T) {
 	log := logtest.NewCluster(t).NewLog().ExtendTo(100, "a")
 	log.Publish()
 	openQuery := func(query *wire.OpeningQuery) (*Opening, error) {
-		index, record, err := transfer.ReadOpening(log.Store, query)
+		index, record, err := transfer.ReadOpening(t.Context(), log.Store, query)
 		if err != nil {
 			return nil, err
 		}

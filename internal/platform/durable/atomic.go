@@ -71,11 +71,15 @@ func (f *PendingFile) writeAndRename(data []byte, rename func(oldPath, newPath s
 	return f.syncAndRename(rename)
 }
 
-// ReplaceFile durably and atomically sets the content of path. Calls for one path
-// must not be concurrent: they share a temporary name, so that crashes cannot
-// accumulate files.
+// NewReplacement is NewPendingFile for a path with one writer at a time. The temporary
+// name is always the same, so that crashes cannot accumulate files.
+func NewReplacement(path string) (*PendingFile, error) {
+	return openPendingFile(path, path+".tmp", os.O_TRUNC, FileMode)
+}
+
+// ReplaceFile durably and atomically sets the content of path. Calls for one path must not be concurrent.
 func ReplaceFile(path string, data []byte) error {
-	file, err := openPendingFile(path, path+".tmp", os.O_TRUNC, FileMode)
+	file, err := NewReplacement(path)
 	if err != nil {
 		return err
 	}

@@ -2,17 +2,9 @@ package durable
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
-	"io/fs"
 	"os"
 	"slices"
-)
-
-// Bounds of a slot's fields, beyond which the slot is damaged.
-const (
-	maxRecordOffset = 1 << 48
-	maxRecordSize   = 64 << 20
 )
 
 // Read returns one record. A record that was never written is ErrCorrupt. Read
@@ -32,7 +24,7 @@ func (t *Table) Read(number uint64) ([]byte, error) {
 }
 
 func (t *Table) openReader(segment uint64) (*os.File, error) {
-	return OpenFile(t.GetSegmentPath(segment), os.O_RDONLY, t.format, int64(segment))
+	return t.openSegment(segment, os.O_RDONLY)
 }
 
 // Cursor reads many records of a table on one goroutine, in any order. It keeps
@@ -41,25 +33,16 @@ type Cursor struct {
 	table   *Table
 	segment uint64
 	file    *os.File
-	// ignoresHeader makes the cursor read segments whose header is damaged.
-	ignoresHeader bool
 }
 
 // NewCursor returns a cursor, which the caller must close.
 func (t *Table) NewCursor() *Cursor { return &Cursor{table: t} }
-
-// NewSalvageCursor is NewCursor for a reader that cannot wait for a repair. It also
-// returns the intact records of a segment whose header is damaged.
-func (t *Table) NewSalvageCursor() *Cursor { return &Cursor{table: t, ignoresHeader: true} }
 
 // Read is like Table.Read.
 func (c *Cursor) Read(number uint64) (record []byte, err error) {
 	if segment := number / c.table.segmentSize; c.file == nil || c.segment != segment {
 		c.Close()
 		c.file, err = c.table.openReader(segment)
-		if c.ignoresHeader && errors.Is(err, ErrCorrupt) && !errors.Is(err, fs.ErrNotExist) {
-			c.file, err = os.Open(c.table.GetSegmentPath(segment))
-		}
 		if err != nil {
 			return nil, err
 		}
@@ -85,8 +68,8 @@ func (t *Table) ReadOccupancy(segment uint64) ([]bool, error) {
 		return nil, err
 	}
 	defer file.Close()
-	slots := make([]byte, t.segmentSize*slotSize)
-	if err := ReadAt(file, slots, HeaderSize); err != nil {
+	layout, slots := t.getLayout(segment), make([]byte, t.segmentSize*slotSize)
+	if err := ReadAt(file, slots, layout.slotsOffset); err != nil {
 		return nil, err
 	}
 	info, err := file.Stat()
@@ -96,7 +79,7 @@ func (t *Table) ReadOccupancy(segment uint64) ([]bool, error) {
 	isStored := make([]bool, t.segmentSize)
 	var extents []recordExtent
 	for i := range t.segmentSize {
-		if offset, size, isValid := t.parseSlot(slots[i*slotSize:]); isValid && offset+uint64(size) <= uint64(info.Size()) {
+		if offset, size, isValid := layout.parseSlot(slots[i*slotSize:]); isValid && offset+uint64(size) <= uint64(info.Size()) {
 			isStored[i], extents = true, append(extents, recordExtent{i, offset, offset + uint64(size)})
 		}
 	}
@@ -126,17 +109,12 @@ func listOverlappingSlots(extents []recordExtent) (slots []uint64) {
 	return slots
 }
 
-func (t *Table) parseSlot(slot []byte) (offset uint64, size uint32, isValid bool) {
-	offset, size = binary.BigEndian.Uint64(slot), binary.BigEndian.Uint32(slot[8:])
-	return offset, size, offset >= uint64(t.getDataOffset()) && offset <= maxRecordOffset && size <= maxRecordSize
-}
-
 func (t *Table) readRecord(file *os.File, number uint64) ([]byte, error) {
-	slot := make([]byte, slotSize)
-	if err := ReadAt(file, slot, t.getSlotOffset(number)); err != nil {
+	layout, slot := t.getLayout(number/t.segmentSize), make([]byte, slotSize)
+	if err := ReadAt(file, slot, layout.getSlotOffset(number)); err != nil {
 		return nil, err
 	}
-	offset, size, isValid := t.parseSlot(slot)
+	offset, size, isValid := layout.parseSlot(slot)
 	if !isValid {
 		return nil, NewCorruptError("%s has no record %d", file.Name(), number)
 	}
@@ -144,7 +122,7 @@ func (t *Table) readRecord(file *os.File, number uint64) ([]byte, error) {
 	if err := ReadAt(file, data, int64(offset)); err != nil {
 		return nil, err
 	}
-	record, ok := VerifyChecksum(data, int64(number))
+	record, ok := VerifyChecksum(data, layout.checksumSeed+int64(number))
 	if !ok {
 		return nil, NewCorruptError("record %d of %s fails its checksum", number, file.Name())
 	}

@@ -33,7 +33,12 @@ func CreateDirectory(path string) error {
 
 // WriteDocument replaces path with a header, body and a checksum of both.
 func WriteDocument(path string, format Format, body []byte) error {
-	return ReplaceFile(path, AppendChecksum(append(format.EncodeHeader(0), body...), 0, 0))
+	return ReplaceFile(path, EncodeDocument(format, body))
+}
+
+// EncodeDocument returns the content that WriteDocument writes.
+func EncodeDocument(format Format, body []byte) []byte {
+	return AppendChecksum(append(format.EncodeHeader(0), body...), 0, 0)
 }
 
 // ReadDocument returns the body that WriteDocument stored. The error for a
@@ -43,6 +48,11 @@ func ReadDocument(path string, format Format) ([]byte, error) {
 	if err != nil {
 		return nil, classifyReadError(path, err)
 	}
+	return DecodeDocument(path, format, data)
+}
+
+// DecodeDocument reverses EncodeDocument. Its errors name path.
+func DecodeDocument(path string, format Format, data []byte) ([]byte, error) {
 	if err := format.CheckHeader(path, data, 0); err != nil {
 		return nil, err
 	}

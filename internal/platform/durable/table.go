@@ -13,11 +13,11 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 )
 
 const (
 	segmentExtension = ".segment"
-	slotSize         = 8 + 4
 	// maxConcurrentReads bounds the descriptors that Table.Read has open.
 	maxConcurrentReads = 32
 )
@@ -33,6 +33,8 @@ type Table struct {
 	// segmentSize is the number of records in one file. The file does not state it, so it is part of the format.
 	segmentSize uint64
 	readPermits chan struct{}
+	// identification is nil until IdentifySegments.
+	identification atomic.Pointer[identification]
 
 	// syncMutex is acquired before mutex, and unlike it is held during an fsync.
 	syncMutex sync.Mutex
@@ -65,12 +67,6 @@ func (t *Table) GetSegmentSize() uint64 { return t.segmentSize }
 func (t *Table) GetSegmentPath(segment uint64) string {
 	return filepath.Join(t.directory, fmt.Sprintf("%08d%s", segment, segmentExtension))
 }
-
-func (t *Table) getSlotOffset(number uint64) int64 {
-	return HeaderSize + int64(number%t.segmentSize)*slotSize
-}
-
-func (t *Table) getDataOffset() int64 { return HeaderSize + int64(t.segmentSize)*slotSize }
 
 // Put stores records under consecutive numbers from first. They are readable at
 // once and durable after Sync. A crash before that leaves each of them intact
@@ -110,34 +106,41 @@ func (t *Table) writeRecords(first uint64, records [][]byte) error {
 	buffer := writeBuffers.Get().(*[]byte)
 	defer writeBuffers.Put(buffer)
 	*buffer = slices.Grow((*buffer)[:0], byteCount)
-	end, data, slots := max(info.Size(), t.getDataOffset()), *buffer, make([]byte, 0, len(records)*slotSize)
+	layout := t.getLayout(first / t.segmentSize)
+	end, data, slots := max(info.Size(), layout.getDataOffset()), *buffer, make([]byte, 0, len(records)*slotSize)
 	for i, record := range records {
 		start := len(data)
-		data = AppendChecksum(append(data, record...), start, int64(first)+int64(i))
+		data = AppendChecksum(append(data, record...), start, layout.checksumSeed+int64(first)+int64(i))
 		slots = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(slots, uint64(end)+uint64(start)), uint32(len(data)-start))
 	}
 	if _, err := writer.file.WriteAt(data, end); err != nil {
 		return err
 	}
-	_, err = writer.file.WriteAt(slots, t.getSlotOffset(first))
+	_, err = writer.file.WriteAt(slots, layout.getSlotOffset(first))
 	return err
 }
 
-// openWriter creates a missing segment, and replaces a damaged header.
+// openWriter creates a missing segment, replaces a damaged header, and empties a foreign segment.
 func (t *Table) openWriter(segment uint64) (*segmentWriter, error) {
 	if writer := t.writers[segment]; writer != nil {
 		return writer, nil
 	}
-	file, err := OpenFile(t.GetSegmentPath(segment), os.O_RDWR, t.format, int64(segment))
+	file, err := t.openSegment(segment, os.O_RDWR)
 	if errors.Is(err, ErrCorrupt) {
 		t.hasNewSegment = true
 		if err := CreateDirectory(t.directory); err != nil {
 			return nil, err
 		}
+		// A new inode keeps a power loss from combining the own header with the foreign slots.
+		if errors.Is(err, errForeignSegment) {
+			if err := os.Remove(t.GetSegmentPath(segment)); err != nil {
+				return nil, err
+			}
+		}
 		if file, err = os.OpenFile(t.GetSegmentPath(segment), os.O_RDWR|os.O_CREATE, FileMode); err != nil {
 			return nil, err
 		}
-		if _, err := file.Write(t.format.EncodeHeader(int64(segment))); err != nil {
+		if _, err := file.Write(t.encodeHeader(segment)); err != nil {
 			return nil, errors.Join(err, file.Close())
 		}
 	} else if err != nil {
@@ -181,7 +184,7 @@ func (t *Table) rewriteHeader(segment uint64) error {
 		return err
 	}
 	writer.isDirty = true
-	_, err = writer.file.WriteAt(t.format.EncodeHeader(int64(segment)), 0)
+	_, err = writer.file.WriteAt(t.encodeHeader(segment), 0)
 	return err
 }
 
@@ -230,7 +233,6 @@ func (t *Table) Sync() error {
 		defer t.mutex.Unlock()
 		return t.err
 	}
-	// An idle segment is not relinked, because archiving may have removed it.
 	for _, segment := range slices.Collect(maps.Keys(t.writers)) {
 		if t.writers[segment].isDirty {
 			t.relinkWriter(segment)
@@ -320,8 +322,18 @@ func (t *Table) ListSegments() (segments []uint64, err error) {
 	return segments, err
 }
 
-// RemoveSegment durably deletes a segment, unless it is missing.
+// RemoveSegment durably deletes a segment with its unsynced records, unless it is missing.
 func (t *Table) RemoveSegment(segment uint64) error {
+	t.syncMutex.Lock()
+	t.mutex.Lock()
+	writer := t.writers[segment]
+	delete(t.writers, segment)
+	t.mutex.Unlock()
+	t.syncMutex.Unlock()
+	if writer != nil {
+		_ = writer.file.Close() // Its records are discarded.
+	}
+	// Unlinking a large file takes long, so no mutex is held.
 	if err := os.Remove(t.GetSegmentPath(segment)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

@@ -50,7 +50,7 @@ func TestMisplacedDataIsCorrupt(t *testing.T) {
 	table := newTestTable(t)
 	assert.RequireNoError(t, table.Put(0, []byte("zero"), []byte("one")))
 	data := assert.RequireValue(os.ReadFile(table.GetSegmentPath(0)))
-	copy(data[table.getSlotOffset(1):], data[table.getSlotOffset(0):table.getSlotOffset(1)])
+	copy(data[table.getLayout(0).getSlotOffset(1):], data[table.getLayout(0).getSlotOffset(0):table.getLayout(0).getSlotOffset(1)])
 	for segment := range uint64(2) {
 		assert.RequireNoError(t, os.WriteFile(table.GetSegmentPath(segment), data, FileMode))
 	}

@@ -5,8 +5,12 @@ type Storage struct {
 	// MissingBlockCount is the number of old blocks whose messages the party has
 	// yet to fetch after a snapshot sync.
 	MissingBlockCount uint64 `json:"missing_block_count"`
-	// ArchivedHeight is the last block that the operator has archived, or 0.
+	// Archive is absent for a party that has no archive.
+	Archive ArchiveState `json:"archive,omitempty"`
+	// ArchivedHeight is the last block that the party no longer keeps on its disk, or 0.
 	ArchivedHeight uint64 `json:"archived_height"`
+	// ArchivedEntryCount is the number of entries, from the first, that it no longer keeps there.
+	ArchivedEntryCount uint64 `json:"archived_entry_count"`
 	// DamagedRangeCount is the number of damaged ranges that are not repaired yet.
 	DamagedRangeCount int `json:"damaged_range_count"`
 	// IndexedEntryCount is the number of entries that the store has verified and
@@ -21,3 +25,18 @@ type Storage struct {
 	FreeBytes     uint64 `json:"-"`
 	CapacityBytes uint64 `json:"-"`
 }
+
+// ArchiveState names no location and no cause, which only the party's own log has.
+type ArchiveState string
+
+// The states of an archive.
+const (
+	ArchiveNone    ArchiveState = ""
+	ArchiveWorking ArchiveState = "working"
+	// ArchiveVerifying lasts until the archive has been identified and listed, and while an object is repaired.
+	ArchiveVerifying ArchiveState = "verifying"
+	// ArchiveFailing means that the last attempt of a task has failed.
+	ArchiveFailing ArchiveState = "failing"
+	// ArchiveUnconfigured means that the party has deleted local data, but its configuration names no archive.
+	ArchiveUnconfigured ArchiveState = "unconfigured"
+)

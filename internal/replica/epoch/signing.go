@@ -10,12 +10,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/purlane/custody/internal/coordinator"
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/checkpoint"
 	"github.com/purlane/custody/internal/replica/clientapi"
 	"github.com/purlane/custody/internal/replica/relay"
+	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -36,7 +38,7 @@ func (e *Epoch) assembleSigning() {
 		CosignSeconds: e.config.Stages.cosignSeconds, SignSeconds: e.config.Stages.signSeconds, Logger: e.config.Logger, Metrics: e.config.Metrics,
 	})
 	e.clients = clientapi.NewServer(clientapi.Config{
-		Machine: e.config.Machine, Outcomes: e.config.Outcomes, Relay: e.relay, Submit: e.ordering.SubmitRequests, ReadEntry: e.config.Store.ReadEntry, IsCaughtUp: e.IsCaughtUp,
+		Machine: e.config.Machine, Outcomes: e.config.Outcomes, Relay: e.relay, Submit: e.ordering.SubmitRequests, ReadEntry: e.readEntry, IsCaughtUp: e.IsCaughtUp,
 		BuildReadiness: func(key ed25519.PublicKey) *wire.Readiness {
 			readiness := e.config.Heartbeats.BuildReadiness(e.config.Machine, key)
 			readiness.BlockTimestampMs, readiness.LogKey = int64(e.chain.GetLastBlock().TimestampMS), e.getLogPublicKey()
@@ -87,4 +89,11 @@ func (e *Epoch) getLogPublicKey() ed25519.PublicKey {
 		return groupKey.PublicKey[:]
 	}
 	return nil
+}
+
+// readEntry also returns an entry that a joiner has not fetched yet, as the retry of a proposal needs.
+func (e *Epoch) readEntry(index uint64) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), health.ResponseTimeout)
+	defer cancel()
+	return e.config.Store.NewReader(ctx, storage.ReachIntake).ReadEntry(index)
 }

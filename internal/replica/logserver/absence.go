@@ -18,7 +18,7 @@ func (v *view) serveAbsence(_ *http.Request, argument string) (response, error) 
 	if err := protocol.ValidateRequestID(id); err != nil {
 		return response{}, newStatusError(http.StatusBadRequest, "%v", err)
 	}
-	index, found, err := v.store.FindRequest([]byte(id))
+	index, found, err := v.reader.FindRequest([]byte(id))
 	if err != nil {
 		return response{}, err
 	}

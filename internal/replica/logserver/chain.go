@@ -18,7 +18,7 @@ func (v *view) walkChain(ctx context.Context, index uint64, budget *admission, v
 	var cost time.Duration
 	defer func() { budget.chargeCost(cost) }()
 	for ctx.Err() == nil {
-		entry, err := v.store.ReadEntry(index)
+		entry, err := v.reader.ReadEntry(index)
 		if err != nil || !visit(index, entry) || entry[0] != receipt.TypeRequest {
 			return err
 		}
@@ -113,7 +113,7 @@ func (v *view) serveChainPage(request *http.Request, argument string) (response,
 		return response{}, err
 	}
 	slices.Reverse(indexes)
-	proof, err := multiproof.Build(v.store, indexes, size)
+	proof, err := multiproof.Build(v.reader, indexes, size)
 	body := slices.Concat(entries, proof)
 	v.chainAdmission.chargeCost(time.Duration(len(body)) * costPerByte)
 	return response{body: body, contentType: contentTypeBinary, isImmutable: true}, err

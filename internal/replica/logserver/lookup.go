@@ -42,7 +42,7 @@ type keyList struct {
 
 // proveEntry returns the entry at index with its proof under note, a checkpoint of the given size.
 func (v *view) proveEntry(index uint64, note []byte, size uint64) (provenEntry, error) {
-	entry, err := v.store.ReadEntry(index)
+	entry, err := v.reader.ReadEntry(index)
 	if err != nil {
 		return provenEntry{}, err
 	}
@@ -55,7 +55,7 @@ func (v *view) serveRequestLookup(_ *http.Request, id string) (response, error) 
 		return response{}, newStatusError(http.StatusBadRequest, "%v", err)
 	}
 	note, size := v.source.GetPublished()
-	index, found, err := v.store.FindRequest([]byte(id))
+	index, found, err := v.reader.FindRequest([]byte(id))
 	if err != nil {
 		return response{}, err
 	}

@@ -57,7 +57,7 @@ func listConsistencyNodes(oldSize, newSize uint64) []leafRange {
 func (v *view) readHashes(nodes []leafRange) (hashes [][32]byte, err error) {
 	hashes = make([][32]byte, len(nodes))
 	for i, node := range nodes {
-		if hashes[i], err = v.store.ReadSubtreeHash(node.begin, node.end); err != nil {
+		if hashes[i], err = v.reader.ReadSubtreeHash(node.begin, node.end); err != nil {
 			return nil, err
 		}
 	}

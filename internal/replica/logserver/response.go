@@ -66,8 +66,9 @@ type statusError struct {
 }
 
 var (
-	errOverloaded = &statusError{code: http.StatusTooManyRequests, message: "too many requests; retry later or try another party"}
-	errNotReady   = &statusError{code: http.StatusServiceUnavailable, message: "this party is not ready; retry later or try another party"}
+	errOverloaded  = &statusError{code: http.StatusTooManyRequests, message: "too many requests; retry later or try another party"}
+	errUnavailable = &statusError{code: http.StatusServiceUnavailable, message: "this party cannot read that part of the log now; retry later or try another party"}
+	errNotReady    = &statusError{code: http.StatusServiceUnavailable, message: "this party is not ready; retry later or try another party"}
 )
 
 func newStatusError(code int, format string, arguments ...any) error {

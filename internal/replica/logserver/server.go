@@ -34,6 +34,8 @@ const (
 	writeTimeout      = 30 * time.Second
 	idleTimeout       = 60 * time.Second
 	retryAfterSeconds = "1"
+	// archiveTimeout bounds the remote reads of one request.
+	archiveTimeout = 5 * time.Second
 )
 
 // Key is the public state of one payout key.
@@ -95,7 +97,9 @@ type Server struct {
 // view is what one request reads from. The budgets and caches of Server outlive it.
 type view struct {
 	*Server
-	store      *storage.Store
+	store *storage.Store
+	// reader has ReachLocal, except in the copy for a request that has needed archived data.
+	reader     *storage.Reader
 	source     Source
 	membership *protocol.Membership
 }
@@ -127,7 +131,11 @@ func (s *Server) SetSource(store *storage.Store, source Source, membership *prot
 		s.storeMutex.Lock()
 		defer s.storeMutex.Unlock()
 	}
-	s.view.Store(&view{s, store, source, membership})
+	next := &view{Server: s, store: store, source: source, membership: membership}
+	if store != nil {
+		next.reader = store.NewReader(context.Background(), storage.ReachLocal)
+	}
+	s.view.Store(next)
 }
 
 // Serve answers requests on listener, which it closes. It returns nil once ctx ends.
@@ -195,10 +203,10 @@ func (s *Server) computeResponse(request *http.Request, matched route, argument 
 	if !budget.acquireWorker(request.Context(), matched.cost) {
 		return response{}, errOverloaded
 	}
+	releaseWorker := sync.OnceFunc(budget.releaseWorker)
+	defer releaseWorker()
 	if matched.readsReport {
-		budget.releaseWorker()
-	} else {
-		defer budget.releaseWorker()
+		releaseWorker()
 	}
 	if request.Method != http.MethodGet && request.Method != http.MethodHead {
 		return response{}, newStatusError(http.StatusMethodNotAllowed, "only GET and HEAD are supported")
@@ -211,14 +219,26 @@ func (s *Server) computeResponse(request *http.Request, matched route, argument 
 			return response{}, errNotReady
 		}
 	}
-	return matched.handle(v, request, argument)
+	result, err := matched.handle(v, request, argument)
+	if !errors.Is(err, storage.ErrUnavailable) {
+		return result, err
+	}
+	// The request is repeated without its worker slot, so that a slow archive delays no reader of local data.
+	releaseWorker()
+	ctx, cancel := context.WithTimeout(request.Context(), archiveTimeout)
+	defer cancel()
+	remote := *v
+	remote.reader = v.store.NewReader(ctx, storage.ReachPublic)
+	return matched.handle(&remote, request, argument)
 }
 
 func (s *Server) describeError(err error) (int, response) {
 	var described *statusError
 	if !errors.As(err, &described) {
 		described = errNotReady
-		if !errors.Is(err, storage.ErrOutOfRange) {
+		if errors.Is(err, storage.ErrUnavailable) {
+			described = errUnavailable
+		} else if !errors.Is(err, storage.ErrOutOfRange) {
 			s.logger.Error("cannot serve a log request", "cause", err)
 			described = &statusError{code: http.StatusInternalServerError, message: "cannot read the log; try another party"}
 		}

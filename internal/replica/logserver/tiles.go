@@ -89,7 +89,7 @@ func (v *view) serveHashTile(_ *http.Request, argument string) (response, error)
 	body := make([]byte, 0, address.width*32)
 	for i := range address.width {
 		index := address.number*storage.TileWidth + i
-		hash, err := v.store.ReadSubtreeHash(index<<(tileHeight*level), (index+1)<<(tileHeight*level))
+		hash, err := v.reader.ReadSubtreeHash(index<<(tileHeight*level), (index+1)<<(tileHeight*level))
 		if err != nil {
 			return response{}, err
 		}
@@ -115,7 +115,7 @@ func (v *view) serveEntryBundle(request *http.Request, argument string) (respons
 	}
 	result.body = make([]byte, 0, 128*address.width)
 	for i := range address.width {
-		entry, err := v.store.ReadEntry(address.number*storage.TileWidth + i)
+		entry, err := v.reader.ReadEntry(address.number*storage.TileWidth + i)
 		if err != nil {
 			return response{}, err
 		}
@@ -190,6 +190,6 @@ func (v *view) serveEntry(_ *http.Request, argument string) (response, error) {
 	if err := v.checkEntryExists(index); err != nil {
 		return response{}, err
 	}
-	entry, err := v.store.ReadEntry(index)
+	entry, err := v.reader.ReadEntry(index)
 	return response{body: entry, contentType: contentTypeBinary, isImmutable: true}, err
 }

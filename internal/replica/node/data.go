@@ -68,15 +68,18 @@ func (n *node) openData(ctx context.Context) (isOpen bool, err error) {
 
 // openStore opens a store that outlives openCtx, unless that ends before it returns.
 func (n *node) openStore(openCtx context.Context) error {
+	options, err := storage.NewOptions(n.configuration)
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	defer context.AfterFunc(openCtx, cancel)()
 	directory := n.configuration.DataDirectory
 	metrics := newMetricsScope(n.registry)
 	isForeignState := func(snapshot []byte) bool { return state.IsForeignSnapshot(n.configuration.Membership, snapshot) }
-	store, err := storage.OpenWithPeers(ctx, storage.GetDirectory(directory), storage.Options{
-		Owner: storage.NewOwner(n.configuration.Membership, n.configuration.Party), Peers: n.transfer, FetchAnswer: n.transfer.FetchAnswer, IsForeignState: isForeignState,
-		FilterBytes: n.configuration.FilterBytes, Logger: n.logger, Metrics: metrics,
-	})
+	options.Peers, options.FetchAnswer, options.IsForeignState = n.transfer, n.transfer.FetchAnswer, isForeignState
+	options.Logger, options.Metrics = n.logger, metrics
+	store, err := storage.OpenWithPeers(ctx, storage.GetDirectory(directory), options)
 	if err != nil {
 		cancel()
 		return err

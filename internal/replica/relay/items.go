@@ -8,12 +8,20 @@ import (
 
 	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/network/entrycodec"
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/state"
 	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/internal/tlog/multiproof"
 	"github.com/purlane/custody/receipt"
+)
+
+const (
+	// messageFetchTimeout bounds the wait of one job for archived messages. Their lookups then get the code archived.
+	// It is below the time after which a coordinator suspects the party.
+	messageFetchTimeout = health.ResponseTimeout / 2
+	messagesPerFetch    = 256
 )
 
 // buildEarlyJob returns what the signer can get before the outcome, or nil if the
@@ -67,15 +75,24 @@ func (j *job) readEntries(evidence *wire.JobEvidence) ([][]byte, error) {
 	if len(evidence.Indexes) == 0 {
 		return nil, errAllRefused
 	}
+	messages, absentItems, err := j.readLocalEntries(evidence)
+	if err != nil || len(absentItems) == 0 {
+		return messages, err
+	}
+	return messages, j.fetchMessages(evidence.Indexes, absentItems, messages)
+}
+
+// readLocalEntries also returns the items of evidence whose messages are not on this party's disk.
+func (j *job) readLocalEntries(evidence *wire.JobEvidence) (messages [][]byte, absentItems []int, err error) {
 	reads := j.coordinator.account.reads
 	if reads.Acquire(j.ctx, 1) != nil {
-		return nil, context.Cause(j.ctx)
+		return nil, nil, context.Cause(j.ctx)
 	}
 	defer reads.Release(1)
 
 	entries, err := j.config.Store.ReadSaltedEntries(evidence.Indexes)
 	if err != nil {
-		return nil, fmt.Errorf("read entries: %w", err)
+		return nil, nil, fmt.Errorf("read entries: %w", err)
 	}
 	evidence.Entries, evidence.Salts = make([][]byte, len(entries)), make([]byte, len(entries)*protocol.SaltSize)
 	for i, salted := range entries {
@@ -83,18 +100,44 @@ func (j *job) readEntries(evidence *wire.JobEvidence) ([][]byte, error) {
 		copy(evidence.Salts[i*protocol.SaltSize:], salted.Salt)
 	}
 	if evidence.Proof, err = buildProof(j.config.Store, evidence.Indexes, j.submission.treeSize); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if j.id != 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
-	messages := make([][]byte, len(entries))
+	messages = make([][]byte, len(entries))
 	for i, offset := range evidence.NonceOffsets {
-		if messages[i], err = j.obtainMessage(int(offset)); err != nil {
-			return nil, fmt.Errorf("read the message of entry %d: %w", evidence.Indexes[i], err)
+		if messages[i], err = j.obtainMessage(int(offset)); errors.Is(err, storage.ErrMessageUnavailable) {
+			absentItems = append(absentItems, i)
+		} else if err != nil {
+			return nil, nil, fmt.Errorf("read the message of entry %d: %w", evidence.Indexes[i], err)
 		}
 	}
-	return messages, nil
+	return messages, absentItems, nil
+}
+
+// fetchMessages sets those of the absent messages that the archive or a peer supplies in time. It holds
+// no permit of the coordinator's account, so a slow archive delays no other job.
+func (j *job) fetchMessages(indexes []uint64, absentItems []int, messages [][]byte) error {
+	ctx, cancel := context.WithTimeout(j.ctx, messageFetchTimeout)
+	defer cancel()
+	// A batch bounds the memory that is not reserved yet.
+	for batch := range slices.Chunk(absentItems, messagesPerFetch) {
+		absentIndexes := make([]uint64, len(batch))
+		for i, item := range batch {
+			absentIndexes[i] = indexes[item]
+		}
+		for i, opening := range j.config.Store.FetchOpenings(ctx, absentIndexes) {
+			if len(opening) < protocol.SaltSize {
+				continue
+			}
+			messages[batch[i]] = opening[protocol.SaltSize:]
+			if err := j.reserveBytes(computeItemCost(messages[batch[i]]) - minItemCost); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // encodeEntries returns the entries of evidence for the coordinator, or nil if it has none.
@@ -129,9 +172,6 @@ func (j *job) obtainMessage(offset int) ([]byte, error) {
 		return message, nil
 	}
 	records, err := j.config.Store.ReadRecords(j.submission.indexes[j.request.Positions[offset]:][:1])
-	if errors.Is(err, storage.ErrMessageUnavailable) {
-		return nil, nil
-	}
 	if err != nil || len(records[0].Attachment) < protocol.SaltSize {
 		return nil, err
 	}

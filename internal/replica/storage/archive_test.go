@@ -1,114 +1,535 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/suite"
 )
 
-// requireArchiveSummary takes expected.StopReason as a substring.
-func requireArchiveSummary(t *testing.T, directory string, options ArchiveOptions, expected ArchiveSummary) {
-	t.Helper()
-	summary, err := archiveTestStore(t, directory, options)
-	if strings.Contains(summary.StopReason, expected.StopReason) {
-		summary.StopReason = expected.StopReason
+func TestDeletedDataIsReadThroughArchive(t *testing.T) {
+	t.Parallel()
+	s := newAgedStore(t, getAgedChain())
+	s.reopen(nil)
+	if _, err := s.ReadEntry(100); !errors.Is(err, ErrUnavailable) || errors.Is(err, ErrCorrupt) {
+		t.Errorf("a local read of a deleted entry has error %v, expected only ErrUnavailable", err)
 	}
-	if err != nil || summary != expected {
-		t.Fatalf("options %+v gave summary %+v and error %v, expected %+v", options, summary, err, expected)
+	if _, _, err := s.FindRequest(s.chain.ids[100]); !errors.Is(err, ErrUnavailable) {
+		t.Errorf("a local lookup of a deleted entry has error %v, expected ErrUnavailable", err)
+	}
+	if _, err := s.ReadRecords([]uint64{s.GetSize() - 1}); !errors.Is(err, ErrMessageUnavailable) {
+		t.Errorf("a local read of a deleted message has error %v, expected ErrMessageUnavailable", err)
+	}
+	// Signers need no bucket.
+	s.bucket.setFault(failsFault)
+	if records, err := s.ReadRecords([]uint64{0, ceremonyIndex}); err != nil || !slices.Equal(records[1].Attachment, s.chain.records[ceremonyIndex].Attachment) {
+		t.Errorf("the kept entries are %x with error %v", records, err)
+	}
+	assert.RequireNoError(t, s.scrubber.scrubRanges(skipThrottling))
+	s.bucket.setFault(noFault)
+	assert.RequireNoError(t, s.chain.compareReads(t, s.NewReader(t.Context(), ReachPublic), 7))
+	for i, opening := range s.FetchOpenings(t.Context(), []uint64{1, 2, 8000}) {
+		if expected := s.chain.records[[]int{1, 2, 8000}[i]].Attachment; !slices.Equal(opening, expected) {
+			t.Errorf("opening %d is %q, expected %q", i, opening, expected)
+		}
+	}
+
+	s.reopen(absentPeers{})
+	waitForCompleteness(t, s.Store, true)
+	if actual := s.GetStatus(); actual.Archive != status.ArchiveWorking || actual.ArchivedHeight != 2*blocksPerRange-1 || actual.ArchivedEntryCount != 2*agedSegmentEntries {
+		t.Errorf("the status is %+v", actual)
+	}
+	if absence := s.GetAbsence(); absence.ArchivedHeight != 0 {
+		t.Errorf("the store tells its peers %+v, although it serves all blocks", absence)
 	}
 }
 
-func TestArchiveKeepsEverythingButMessages(t *testing.T) {
+func TestRetryOfDeletedEntryIsResolvedAndHeld(t *testing.T) {
 	t.Parallel()
-	directory, archiveDirectory := t.TempDir(), filepath.Join(t.TempDir(), "archive")
-	store, envelope := openTestStore(t, directory), []byte("0123456789abcdefmessage")
-	first, request := newEmptyBlock(1), newRequestEntry("old")
-	first.Block.Envelopes, request.Attachment = append(first.Block.Envelopes, newTestRef(len(envelope))), envelope
-	assert.RequireNoError(t, store.AppendBlock(first, [][]byte{envelope}))
-	assert.RequireNoError(t, store.AppendEntries(1, 0, []Entry{request, {Data: []byte{32}, AttachmentOffset: 16, Attachment: envelope[16:20]}}))
-	for height := uint64(2); height < 2*segmentEnd+retainedBlockCount-1; height++ {
-		block := newEmptyBlock(height)
-		block.Block.TimestampMS, block.Block.Parent = height, store.blocks.last.Load().Block.ComputeDigest()
-		assert.RequireNoError(t, store.AppendBlock(block, nil))
+	s := newAgedStore(t, getAgedChain())
+	s.reopen(nil)
+	probe := s.ProbeRequests([][]byte{[]byte("unused"), []byte(strings.ToUpper(string(s.chain.ids[4000])))})
+	if state := s.InspectProbe(probe, 0); state.IsResolved() {
+		t.Fatalf("the probe has state %+v before its entry is held", state)
 	}
-	store.SaveSnapshot(store.GetHeight(), nil)
-	assert.RequireNoError(t, store.Close())
-	store = openTestStore(t, directory)
+	s.bucket.setFault(failsFault)
+	assert.CheckErrorText(t, s.CompleteProbe(t.Context(), probe, 1<<40, ReachOwnArchive), "connection refused")
+	s.bucket.setFault(noFault)
+	assert.RequireNoError(t, s.CompleteProbe(t.Context(), probe, 1<<40, ReachOwnArchive))
+	if matches := assert.RequireValue(s.ResolveProbe(probe)); !areMatchesEqual(matches, []Match{{Position: 1, Index: 4000}}) {
+		t.Errorf("the matches are %+v, expected entry 4000", matches)
+	}
+	s.bucket.setFault(failsFault)
+	s.reopen(nil)
+	assert.RequireValue(s.ReadEntry(4000))
+}
 
-	if _, err := archiveTestStore(t, directory, ArchiveOptions{Destination: filepath.Join(directory, "chain"), Before: time.Now()}); err == nil {
-		t.Fatal("a segment was archived onto itself")
+func TestTagsExcludeOnlyFalseCandidates(t *testing.T) {
+	t.Parallel()
+	s := newAgedStore(t, getAgedChain())
+	s.bucket.setFault(failsFault)
+	for index := uint64(1); index < 2*agedSegmentEntries; index++ {
+		if id := s.chain.ids[index]; id != nil && (s.isExcludedByTag(index, id) || !s.isExcludedByTag(index, []byte("other"))) {
+			t.Fatalf("the tag of entry %d excludes its own ID, or does not exclude another", index)
+		}
 	}
-	flipBit(t, getSegmentPath(directory, "chain", 0), 60_000)
-	_, err := archiveTestStore(t, directory, ArchiveOptions{Destination: archiveDirectory, Before: time.Now()})
-	assert.CheckErrorText(t, err, "until the replica has repaired it")
-	flipBit(t, getSegmentPath(directory, "chain", 0), 60_000)
-	for _, test := range []struct {
-		before   time.Time
-		expected ArchiveSummary
+	// A fresh ID whose fingerprint is that of a deleted entry needs no bucket.
+	probe := &Probe{ids: [][]byte{[]byte("fresh")}}
+	probe.setKeys(false)
+	candidates, _, err := s.ids.SearchRuns([]uint64{s.ids.ComputeFingerprint(s.chain.ids[100])})
+	if err != nil || len(candidates) != 1 || len(s.selectCandidates(probe, candidates, 0, s.GetSize())) > 0 {
+		t.Errorf("the false candidates %v are kept, with error %v", candidates, err)
+	}
+
+	// The tags of another log have valid checksums, and must not hide an ID.
+	foreign := newAgedStore(t, newAgedChain(2, protocol.BlockVersion5, agedRequestBlockCount))
+	assert.RequireNoError(t, errors.Join(s.Close(), foreign.Close(), os.Rename(getSegmentPath(foreign.directory, "log/tags", 0), getSegmentPath(s.directory, "log/tags", 0))))
+	s.bucket.setFault(noFault)
+	s.reopen(absentPeers{})
+	s.requireAllReadable()
+	waitUntil(t, func() error {
+		_, err := s.readTagRecord(31)
+		return err
+	})
+}
+
+func TestNothingIsDeletedEarly(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		chain           *testChain
+		edit            func(s *archivedStore)
+		expectedDeleted []string
 	}{
-		{time.UnixMilli(segmentEnd - 1), ArchiveSummary{StopReason: "ends with block 4095, which is from 1970-01-01T00:00:04Z"}},
-		{time.UnixMilli(segmentEnd), ArchiveSummary{segmentEnd - 1, 1, 0, 0, "peers may still need"}},
-		{time.Now(), ArchiveSummary{segmentEnd - 1, 0, 0, 0, "now at block 12286, is at block 12287"}}, // The second segment is one block too recent.
+		"no retention":     {getAgedChain(), func(s *archivedStore) { s.archive.LocalRetention = 0 }, nil},
+		"long retention":   {getAgedChain(), func(s *archivedStore) { s.archive.LocalRetention = (agedHeight - 20) * time.Minute }, nil},
+		"recent blocks":    {getAgedChain(), func(s *archivedStore) { s.archive.LocalRetention = (agedHeight - 2000) * time.Minute }, []string{"00000000.segment", "log/level-0/00000000.segment", "log/level-0/00000001.segment"}},
+		"retained blocks":  {getAgedChain(), func(s *archivedStore) { s.limits.retainedBlockCount = 300 }, []string{"00000000.segment"}},
+		"before version 5": {newAgedChain(1, protocol.BlockVersion4, agedRequestBlockCount), func(*archivedStore) {}, []string{"00000000.segment", "00000001.segment"}},
 	} {
-		requireArchiveSummary(t, directory, ArchiveOptions{Destination: archiveDirectory, Before: test.before}, test.expected)
-	}
-
-	if _, err := store.ReadRecords([]uint64{0}); !errors.Is(err, ErrMessageUnavailable) {
-		t.Errorf("reading an archived message returned %v, expected ErrMessageUnavailable", err)
-	}
-	matches := assert.RequireValue(store.ResolveProbe(store.ProbeRequests([][]byte{request.RequestID})))
-	if attachment := assert.RequireValue(store.ReadRecords([]uint64{1}))[0].Attachment; string(matches[0].Salt) != "0123456789abcdef" || string(attachment) != "mess" {
-		t.Errorf("salt is %q and attachment %q", matches[0].Salt, attachment)
-	}
-	assert.RequireNoError(t, store.scrubber.scrubRanges(func(int) error { return nil }))
-	if status := store.GetStatus(); status.ArchivedHeight != segmentEnd-1 || status.DamagedRangeCount != 0 || status.MissingBlockCount != 0 {
-		t.Errorf("status is %+v", status)
-	}
-	assert.RequireNoError(t, os.CopyFS(filepath.Join(directory, "chain"), os.DirFS(archiveDirectory)))
-	if attachment := assert.RequireValue(store.ReadRecords([]uint64{0}))[0].Attachment; string(attachment) != string(envelope) {
-		t.Errorf("the restored segment yields %q, expected %q", attachment, envelope)
+		t.Run(name, func(t *testing.T) {
+			s := newSealedStore(t, test.chain)
+			test.edit(s)
+			assert.RequireNoError(t, s.runToDeletion())
+			if deleted := slices.Sorted(slices.Values(s.listDeletedObjects())); !slices.Equal(deleted, test.expectedDeleted) {
+				t.Errorf("the store has deleted %q, expected %q", deleted, test.expectedDeleted)
+			}
+			if count := s.archiver.countPendingSegments(); count > 0 || s.bucket.putCount.Load() != 6 {
+				t.Errorf("%d segments are pending after %d uploads, expected none after 6", count, s.bucket.putCount.Load())
+			}
+		})
 	}
 }
 
-// The store has taken a snapshot, and has fetched the blocks from the middle of its second segment onwards.
-func TestArchivePassesOverBlocksThatAreNotHeld(t *testing.T) {
+func TestLeavingChunksStayUntilEnvelopesHaveExpired(t *testing.T) {
 	t.Parallel()
-	const firstHeight, snapshotHeight = 2*segmentEnd - 100, 3*segmentEnd + retainedBlockCount
+	s := newSealedStore(t, getAgedChain())
+	s.runArchiver()
+	if s.isEntryHeldLocally(100) || s.GetLeavingSize() != 2*agedSegmentEntries {
+		t.Fatalf("%d entries are leaving, expected two segments", s.GetLeavingSize())
+	}
+	// Enough blocks follow, but a leader has held their time still.
+	assert.RequireNoError(t, s.archiver.changeLocalCatalog(func(local *localCatalog) { local.PendingTimeMS = agedHeight * 60_000 }))
+	assert.RequireNoError(t, s.runToDeletion())
+	s.bucket.setFault(failsFault)
+	s.reopen(nil)
+	assert.RequireValue(s.ReadEntry(100))
+}
+
+func TestWrongLocationGetsNoUploadAndCausesNoDeletion(t *testing.T) {
+	t.Parallel()
+	s := newSealedStore(t, getAgedChain())
+	ownerPath := filepath.Join(s.bucket.directory, archiveOwnerName)
+	if isCreated, err := InitializeArchive(t.Context(), s.bucket, testOwner); isCreated || err != nil {
+		t.Errorf("a second initialization has isCreated %t and error %v", isCreated, err)
+	}
+	for _, other := range []Owner{{}, {testOwner.ClusterID, 2}, {protocol.Digest{2}, testOwner.Party}} {
+		assert.RequireNoError(t, os.RemoveAll(ownerPath))
+		if other != (Owner{}) {
+			assert.RequireValue(InitializeArchive(t.Context(), s.bucket, other))
+			_, err := InitializeArchive(t.Context(), s.bucket, testOwner)
+			assert.CheckErrorText(t, err, "the archive belongs to")
+		}
+		assert.RequireNoError(t, s.runToDeletion())
+		s.requireNothingDeleted()
+		if actual := s.GetStatus(); actual.IsComplete || actual.Archive != status.ArchiveFailing || s.bucket.putCount.Load() > 0 {
+			t.Errorf("the status is %+v after %d uploads to the archive of %+v", actual, s.bucket.putCount.Load(), other)
+		}
+	}
+}
+
+func TestRemovedArchiveSettingEndsCompleteness(t *testing.T) {
+	t.Parallel()
+	s := newAgedStore(t, getAgedChain())
+	s.options.Archive = nil
+	s.reopen(absentPeers{})
+	if actual := s.GetStatus(); actual.IsComplete || actual.Archive != status.ArchiveUnconfigured || actual.DamagedRangeCount > 0 {
+		t.Errorf("the status is %+v", actual)
+	}
+}
+
+func TestLostAndDamagedObjectsAreRepairedFromPeers(t *testing.T) {
+	t.Parallel()
+	original, peers := newAgedStore(t, getAgedChain()), newCompletePeers(t, getAgedChain())
+	damageObjects := func(s *archivedStore, damage func(path string, size int64)) {
+		for name, size := range listFileSizes(t, s.bucket.directory, ".segment") {
+			damage(filepath.Join(s.bucket.directory, name), size)
+		}
+	}
+	for name, damage := range map[string]func(s *archivedStore){
+		"removal, found by the listing": func(s *archivedStore) {
+			damageObjects(s, func(path string, _ int64) { assert.RequireNoError(t, os.Remove(path)) })
+		},
+		"bit, found by the scrubber": func(s *archivedStore) {
+			s.sizes.archiveScrubInterval = 0
+			damageObjects(s, func(path string, size int64) { flipBit(t, path, size-10) })
+		},
+		"new location": func(s *archivedStore) {
+			assert.RequireNoError(t, os.RemoveAll(s.bucket.directory))
+			assert.RequireValue(InitializeArchive(t.Context(), s.bucket, testOwner))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := original.copyStore(t)
+			damage(s)
+			s.reopen(absentPeers{})
+			waitUntil(t, func() error {
+				if len(s.catalog.current.Load().Damaged) == 0 {
+					return errors.New("no object is known to be damaged")
+				}
+				return nil
+			})
+			// The knowledge survives a restart.
+			s.reopen(absentPeers{})
+			requireIncomplete(t, s.Store)
+			s.reopen(peers)
+			s.requireAllReadable()
+			waitUntil(t, func() error {
+				if count := s.bucket.putCount.Load(); count < 6 || !s.GetStatus().IsComplete {
+					return errors.New("the archive is not repaired")
+				}
+				return nil
+			})
+			s.reopen(nil)
+			s.requireAllReadable()
+			s.requireDeleted()
+		})
+	}
+}
+
+func TestReadReportsDamagedObject(t *testing.T) {
+	t.Parallel()
+	s := newAgedStore(t, getAgedChain())
+	s.reopen(newCompletePeers(t, s.chain))
+	waitForCompleteness(t, s.Store, true)
+	assert.RequireNoError(t, os.Truncate(getSegmentPath(s.bucket.directory, "log/level-0", 1), 10_000))
+	assert.RequireValue(s.NewReader(t.Context(), ReachIntake).ReadEntry(8000))
+	waitUntil(t, func() error { return s.archiver.newListedWalk(objectID{TableChunks, 1}).verifyObject(skipThrottling) })
+}
+
+// The archive was intact at the upload, long before the deletion.
+func TestObjectIsVerifiedAgainBeforeDeletion(t *testing.T) {
+	t.Parallel()
+	s := newSealedStore(t, getAgedChain())
+	s.archive.LocalRetention = 0
+	s.runArchiver()
+	for name, size := range listFileSizes(t, s.bucket.directory, ".segment") {
+		flipBit(t, filepath.Join(s.bucket.directory, name), size-10)
+	}
+	s.archive.LocalRetention = testRetention
+	assert.RequireNoError(t, s.runToDeletion())
+	s.requireDeleted()
+	for id := range s.catalog.current.Load().listObjectsFrom(objectID{}) {
+		assert.RequireNoError(t, s.archiver.newListedWalk(id).verifyObject(skipThrottling))
+	}
+}
+
+func TestDamagedOrForeignLocalDataIsNotArchived(t *testing.T) {
+	t.Parallel()
+	foreign := newSealedStore(t, newAgedChain(2, protocol.BlockVersion5, agedRequestBlockCount))
+	original, peers := newSealedStore(t, getAgedChain()), newCompletePeers(t, getAgedChain())
+	replaceFiles := func(s *archivedStore, table string, segments ...int) {
+		for _, segment := range segments {
+			editFile(t, getSegmentPath(s.directory, table, segment), func([]byte) []byte {
+				return assert.RequireValue(os.ReadFile(getSegmentPath(foreign.directory, table, segment)))
+			})
+		}
+	}
+	for name, damage := range map[string]func(s *archivedStore){
+		"damaged": func(s *archivedStore) {
+			flipBit(t, getSegmentPath(s.directory, chainDirectory, 0), 20_000)
+			flipBit(t, getSegmentPath(s.directory, "log/level-0", 0), 20_000)
+		},
+		// The links inside and between the two segments of the chain all hold.
+		"foreign": func(s *archivedStore) {
+			replaceFiles(s, chainDirectory, 0, 1)
+			replaceFiles(s, "log/level-0", 0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := original.copyStore(t)
+			damage(s)
+			s.reopen(nil)
+			assert.RequireNoError(t, s.runToDeletion())
+			s.requireNothingDeleted()
+			if names := listFileSizes(t, s.bucket.directory, "00000000.segment"); len(names) > 0 {
+				t.Fatalf("the archive has %v", names)
+			}
+			s.reopen(peers)
+			waitUntil(t, func() error {
+				if len(s.listDeletedObjects()) < 2 || s.GetLeavingSize() < 2*agedSegmentEntries {
+					return errors.New("the repaired segments are not archived")
+				}
+				return nil
+			})
+			s.reopen(nil)
+			s.requireAllReadable()
+		})
+	}
+}
+
+func TestArchiveOfEarlierReleaseIsAdopted(t *testing.T) {
+	t.Parallel()
+	original := newSealedStore(t, getAgedChain())
+	for _, hasGap := range []bool{false, true} {
+		s := original.copyStore(t)
+		archiveAsEarlierRelease(t, s.directory, s.bucket.directory, blocksPerRange)
+		expectedHeight := uint64(0)
+		if hasGap {
+			flipBit(t, getSegmentPath(s.bucket.directory, "", 0), durable.HeaderSize+500*12+7)
+			expectedHeight = blocksPerRange - 1
+		}
+		earlier := assert.RequireValue(os.ReadFile(getSegmentPath(s.bucket.directory, "", 0)))
+		s.reopen(nil)
+		s.requireAllReadable()
+		assert.RequireNoError(t, s.runToDeletion())
+		s.requireDeleted()
+		s.requireAllReadable()
+		if !slices.Equal(assert.RequireValue(os.ReadFile(getSegmentPath(s.bucket.directory, "", 0))), earlier) {
+			t.Errorf("with hasGap %t the earlier release's file was replaced", hasGap)
+		}
+		if height, state := s.GetAbsence().ArchivedHeight, s.GetStatus().Archive; height != expectedHeight || state != status.ArchiveWorking {
+			t.Errorf("with hasGap %t the store cannot serve the blocks up to %d, and its archive is %s", hasGap, height, state)
+		}
+	}
+}
+
+func TestDeletionPassesOnlyBlocksThatPeersHaveArchived(t *testing.T) {
+	t.Parallel()
+	s := newSealedStore(t, getAgedChain())
+	assert.RequireNoError(t, errors.Join(s.blocks.table.RemoveSegment(0), s.progress.saveProgress(func(p *progress) { p.addMissingBlocks(1, blocksPerRange) })))
+	s.runArchiver()
+	if actual := s.GetStatus(); actual.ArchivedHeight > 0 || actual.MissingBlockCount != blocksPerRange-1 {
+		t.Fatalf("the status is %+v, expected the blocks to be missing still", actual)
+	}
+	assert.RequireNoError(t, s.progress.saveProgress(func(p *progress) { p.PeerArchivedHeight = blocksPerRange - 1 }))
+	s.runArchiver()
+	if actual := s.GetStatus(); actual.ArchivedHeight != 2*blocksPerRange-1 || s.GetAbsence().ArchivedHeight != blocksPerRange-1 {
+		t.Fatalf("the status is %+v and the absence %+v, expected the second segment to be deleted", actual, s.GetAbsence())
+	}
+}
+
+// rebuildStore replaces the data directory by one that has only the last snapshot of source.
+func (s *archivedStore) rebuildStore(source *Store) {
+	assert.RequireNoError(s.t, s.Close())
+	s.directory = s.t.TempDir()
+	copyTestSnapshot(s.t, source, agedHeight, s.directory)
+	s.bucket.chunkReadCount.Store(0)
+	s.bucket.putCount.Store(0)
+}
+
+func TestRebuiltStoreReusesItsArchive(t *testing.T) {
+	t.Parallel()
+	chain := getAgedChain()
+	if suite.IsFull() {
+		// Sixteen segments of chunks fill one of branches.
+		chain = newAgedChain(1, protocol.BlockVersion5, 17*agedSegmentEntries/agedRequestsPerBlock)
+	}
+	original, peers := newAgedStore(t, chain), newCompletePeers(t, chain)
+	for _, minJoinerGap := range []uint64{100, maxTreeSize} {
+		s := original.copyStore(t)
+		s.Store, s.sizes.minJoinerGap = original.Store, minJoinerGap
+		s.rebuildStore(peers.source)
+		peers.chunkCount.Store(0)
+		s.reopen(peers)
+		waitForCompleteness(t, s.Store, true)
+		s.requireDeleted()
+		// The archive supplies the two kept chunks, and the peers those that are not sealed.
+		unsealedCount := int64(chain.reference.Size() % agedSegmentEntries / fanOut)
+		if s.bucket.chunkReadCount.Load() != 4 || peers.chunkCount.Load() > unsealedCount || s.bucket.putCount.Load() > 0 {
+			t.Errorf("the restore took %d reads of archived chunks, %d chunks of peers and %d uploads, expected 4, %d and 0",
+				s.bucket.chunkReadCount.Load(), peers.chunkCount.Load(), s.bucket.putCount.Load(), unsealedCount)
+		}
+		s.reopen(nil)
+		assert.RequireNoError(t, s.scrubber.scrubRanges(skipThrottling))
+		for index, id := range chain.ids {
+			if id != nil && (!assert.RequireValue(s.IsIndexed(uint64(index), id)) || s.isExcludedByTag(uint64(index), id)) {
+				t.Fatalf("the restored index lacks entry %d", index)
+			}
+		}
+		assert.RequireValue(s.ReadRecords([]uint64{ceremonyIndex}))
+		s.requireAllReadable()
+		requireDamageCount(t, s.Store, 0)
+	}
+}
+
+func requireDamageCount(t *testing.T, store *Store, expected int) {
+	t.Helper()
+	if ranges := store.repairer.damage.listRanges(); len(ranges) != expected {
+		t.Fatalf("the damaged ranges are %v, expected %d", ranges, expected)
+	}
+}
+
+func TestRebuiltStoreTrustsNoFalseCopy(t *testing.T) {
+	t.Parallel()
+	original, peers := newAgedStore(t, getAgedChain()), newCompletePeers(t, getAgedChain())
+	// The same party, with the same secret, has written this archive in another history.
+	fork := newAgedStore(t, newAgedChain(2, protocol.BlockVersion5, agedRequestBlockCount))
+	for name, edit := range map[string]func(s *archivedStore){
+		"other secret":    func(s *archivedStore) { s.options.Archive.Secret = []byte("successor") },
+		"damaged catalog": func(s *archivedStore) { flipBit(t, filepath.Join(s.bucket.directory, catalogName), 200) },
+		"other history": func(s *archivedStore) {
+			assert.RequireNoError(t, errors.Join(os.RemoveAll(s.bucket.directory), os.CopyFS(s.bucket.directory, os.DirFS(fork.bucket.directory))))
+		},
+		"list without an ID": func(s *archivedStore) {
+			reader := original.newLogReader(t.Context(), ReachLocal)
+			authenticator, list := assert.RequireValue(reader.newListAuthenticator(0, 1)), &idList{ids: slices.Clone(s.chain.ids[:entriesPerIDList])}
+			list.ids[125], authenticator.key = nil, [32]byte{}
+			table := durable.NewTable(filepath.Join(s.bucket.directory, "ids"), idListFormat, 1)
+			assert.RequireNoError(t, errors.Join(table.Put(0, authenticator.encodeRecord(list)), table.Close()))
+		},
+		"exchanged lists": func(s *archivedStore) {
+			table := durable.NewTable(filepath.Join(s.bucket.directory, "ids"), idListFormat, 1)
+			assert.RequireNoError(t, errors.Join(table.Put(0, assert.RequireValue(table.Read(1))), table.Close()))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := original.copyStore(t)
+			s.Store = original.Store
+			edit(s)
+			s.rebuildStore(peers.source)
+			s.reopen(peers)
+			waitUntil(t, func() error {
+				if !s.GetStatus().IsComplete || s.GetLeavingSize() < 2*agedSegmentEntries || s.getArchivedHeight() < 2*blocksPerRange-1 {
+					return errors.New("the store has not archived everything")
+				}
+				return s.archiver.newListedWalk(objectID{tableIDLists, 0}).verifyObject(skipThrottling)
+			})
+			s.reopen(nil)
+			s.requireAllReadable()
+		})
+	}
+}
+
+func TestLostLocalCatalogAndChangedSecret(t *testing.T) {
+	t.Parallel()
+	s := newAgedStore(t, getAgedChain())
+	s.options.Archive.Secret = []byte("refreshed")
+	s.reopen(nil)
+	s.runArchiver()
+	assert.RequireNoError(t, s.Close())
+	flipBit(t, filepath.Join(s.directory, catalogName), 100)
+	s.reopen(absentPeers{})
+	waitForCompleteness(t, s.Store, true)
+	s.requireDeleted()
+	s.requireAllReadable()
+}
+
+func TestLostIndexAndKeptChunksAreRestoredFromArchive(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"ids", "log/kept", "log/tags"} {
+		s := newAgedStore(t, getAgedChain())
+		assert.RequireNoError(t, errors.Join(s.Close(), os.RemoveAll(filepath.Join(s.directory, name))))
+		s.reopen(absentPeers{})
+		waitUntil(t, func() error {
+			_, err := s.ReadRecords([]uint64{ceremonyIndex})
+			return errors.Join(err, s.logStore.verifyRange(0, skipThrottling))
+		})
+		s.requireAllReadable()
+		s.requireDeleted()
+	}
+}
+
+func TestPeerFetchesFromArchive(t *testing.T) {
+	t.Parallel()
+	source := newAgedStore(t, getAgedChain())
+	if records := source.ExportRecords(RecordRange{Table: TableChunks, First: 9, Count: 1, IsLocalOnly: true}, 1); records != nil {
+		t.Errorf("a request with IsLocalOnly got %d deleted chunks", len(records))
+	}
 	directory := t.TempDir()
-	assert.RequireNoError(t, openTestStore(t, directory).Close())
-	assert.RequireNoError(t, InstallSnapshot(directory, (&snapshot{block: newEmptyBlock(snapshotHeight).Block}).marshalFields()))
-	table := newTestChainTable(directory)
-	var parent protocol.Digest
-	for height := uint64(firstHeight); height < 3*segmentEnd; height++ {
-		block := &storedBlock{FinalizedBlock: newEmptyBlock(height)}
-		block.Block.TimestampMS, block.Block.Parent = height, parent
-		parent = block.Block.ComputeDigest()
-		assert.RequireNoError(t, table.Put(height, assert.RequireValue(block.marshalRecord())))
-	}
-	assert.RequireNoError(t, table.Close())
-	store := openTestStore(t, directory)
-	assert.RequireNoError(t, store.progress.saveProgress(func(p *progress) { p.MissingEnd, p.PeerArchivedHeight = firstHeight, 2*segmentEnd-1 }))
-	damageBlock(t, directory, 2*segmentEnd+7)
+	copyTestSnapshot(t, source.Store, agedHeight, directory)
+	store := openTestStoreWithLimits(t, directory, newTestPeers(t, source.Store), getArchiveLimits())
+	waitForCompleteness(t, store, true)
+	assert.RequireNoError(t, source.chain.compareStore(t, store, agedHeight))
+}
 
-	options := ArchiveOptions{Destination: t.TempDir(), Before: time.UnixMilli(firstHeight)}
-	requireArchiveSummary(t, directory, options, ArchiveSummary{StopReason: "block 4095 is not stored, and the next one that is, block 8092, is from"})
-	options.Before = time.UnixMilli(2 * segmentEnd)
-	requireArchiveSummary(t, directory, options, ArchiveSummary{2*segmentEnd - 1, 1, firstHeight - 1, 1, "ends with block 12287"})
-	if status := store.GetStatus(); status.MissingBlockCount != 0 {
-		t.Errorf("status is %+v, expected no missing blocks", status)
+func TestHangingBucketDelaysOnlyItsOwnReaders(t *testing.T) {
+	t.Parallel()
+	s := newAgedStore(t, getAgedChain())
+	s.bucket.setFault(hangsFault)
+	s.reopen(nil)
+	// A peer's request ends although its read does not.
+	for first := range uint64(2 * cachedExportCount) {
+		if records := s.ExportRecords(RecordRange{Table: TableChunks, First: 20 + first, Count: 1}, 1); records != nil {
+			t.Fatalf("the hanging bucket has supplied chunk %d", 20+first)
+		}
 	}
-	assert.RequireValue(readBlockHeader(durable.NewTable(options.Destination, chainFormat, segmentEnd), firstHeight))
+	ctx, cancel := context.WithCancel(t.Context())
+	results := make(chan error)
+	for index := range uint64(cap(s.permits[ReachPublic])) {
+		go func() {
+			_, err := s.NewReader(ctx, ReachPublic).ReadEntry(100 + 256*index)
+			results <- err
+		}()
+	}
+	waitUntil(t, func() error {
+		if len(s.permits[ReachPublic]) < cap(s.permits[ReachPublic]) {
+			return errors.New("a permit is free")
+		}
+		return nil
+	})
+	_, err := s.NewReader(ctx, ReachPublic).ReadEntry(8000)
+	assert.CheckErrorText(t, err, "such reads are already running")
+	assert.RequireValue(s.NewReader(ctx, ReachPublic).ReadEntry(s.GetSize() - 100))
+	s.bucket.setFault(noFault)
+	assert.RequireValue(s.NewReader(ctx, ReachIntake).ReadEntry(8000))
+	cancel()
+	for range cap(s.permits[ReachPublic]) {
+		if err := <-results; !errors.Is(err, ErrUnavailable) {
+			t.Errorf("a cancelled read has error %v, expected ErrUnavailable", err)
+		}
+	}
 
-	options.Before = time.Now()
-	_, err := archiveTestStore(t, directory, options)
-	assert.CheckErrorText(t, err, "block 8199 cannot be archived")
-	options.SkipsDamaged = true
-	requireArchiveSummary(t, directory, options, ArchiveSummary{3*segmentEnd - 1, 1, 1, 1, "peers may still need"})
+	s.bucket.setFault(hangsFault)
+	s.reopen(newCompletePeers(t, s.chain))
+	assert.RequireValue(s.NewReader(t.Context(), ReachIntake).ReadRecords([]uint64{100}))
+	requireIncomplete(t, s.Store)
+	s.requireDeleted()
+}
+
+func TestSlowArchiveAnswersNextRequestOfPeer(t *testing.T) {
+	t.Parallel()
+	var exports archiveExports
+	release, requested := make(chan struct{}), RecordRange{Table: TableBlocks, First: 9, Count: 3}
+	fetch := func() [][]byte {
+		<-release
+		return [][]byte{{9}, {8}, {7}}
+	}
+	if records := exports.exportRecords(requested, fetch); records != nil {
+		t.Fatalf("the records are %v before the read has ended", records)
+	}
+	close(release)
+	<-exports.reads[0].done
+	if records := exports.exportRecords(RecordRange{Table: TableBlocks, First: 8, Count: 1}, nil); len(records) != 1 || records[0][0] != 8 {
+		t.Errorf("the records are %v, expected block 8", records)
+	}
 }

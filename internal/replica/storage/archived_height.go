@@ -70,13 +70,39 @@ func readArchivedHeight(directory string, owner Owner) (uint64, error) {
 	return record.Height, nil
 }
 
-// getArchivedHeight reads the file each time, because another process writes it.
+// getArchivedHeight returns the height up to which the store need not hold the blocks.
 func (c *chainStore) getArchivedHeight() uint64 {
-	current := c.progress.current.Load()
-	if height, err := readArchivedHeight(c.directory, current.Owner); err == nil {
+	return max(c.archivedHeight.Load(), c.progress.current.Load().ArchivedHeight)
+}
+
+// loadArchivedHeight follows openProgress, which decides the owner.
+func (c *chainStore) loadArchivedHeight() error {
+	height, err := readArchivedHeight(c.directory, c.progress.current.Load().Owner)
+	c.archivedHeight.Store(height)
+	return err
+}
+
+// raiseArchivedHeight writes the file that earlier releases read too. Only the archiver calls it.
+func (c *chainStore) raiseArchivedHeight(height uint64) error {
+	if height <= c.getArchivedHeight() {
+		return nil
+	}
+	err := writeFixedDocument(getArchivedPath(c.directory), archivedFormat, &archivedRecord{height, c.progress.current.Load().Owner})
+	if err == nil {
 		c.archivedHeight.Store(height)
 	}
-	return max(c.archivedHeight.Load(), current.ArchivedHeight)
+	return c.checkWrite(err)
+}
+
+// getUnservedHeight returns the highest archived block that the store cannot read from its archive,
+// or 0. Only the command `store archive` of earlier releases has left such blocks.
+func (c *chainStore) getUnservedHeight() uint64 {
+	height := c.getArchivedHeight()
+	if c.archive == nil || height == 0 {
+		return height
+	}
+	end := c.catalog.current.Load().findUnverifiedEnd(height/c.limits.chainSegmentSize + 1)
+	return min(max(end*c.limits.chainSegmentSize, 1)-1, height)
 }
 
 // AssignOwner gives the closed store in directory to owner, together with its archived height.
@@ -92,18 +118,11 @@ func AssignOwner(directory string, owner Owner) error {
 	return file.assignOwner(owner)
 }
 
-// assignOwner copies the archived height, because the file of the previous owner no longer counts. It does
-// so again after the new owner is saved, since a running archiver looks for that only after its own write.
+// assignOwner copies the archived height, because the file of the previous owner no longer counts.
 func (f *progressFile) assignOwner(owner Owner) error {
-	previous := f.current.Load().Owner
-	for range 2 {
-		height, err := readArchivedHeight(filepath.Dir(f.path), previous)
-		if err != nil {
-			return err
-		}
-		if err := f.saveProgress(func(p *progress) { p.Owner, p.ArchivedHeight = owner, max(p.ArchivedHeight, height) }); err != nil {
-			return err
-		}
+	height, err := readArchivedHeight(filepath.Dir(f.path), f.current.Load().Owner)
+	if err != nil {
+		return err
 	}
-	return nil
+	return f.saveProgress(func(p *progress) { p.Owner, p.ArchivedHeight = owner, max(p.ArchivedHeight, height) })
 }

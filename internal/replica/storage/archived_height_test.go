@@ -5,14 +5,38 @@ import (
 	"errors"
 	"log/slog"
 	"os"
-	"sync"
 	"testing"
 
 	"github.com/purlane/custody/internal/platform/durable"
-	"github.com/purlane/custody/internal/platform/durable/durabletest"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/assert"
 )
+
+// archivableHeight is that of a snapshot at which the first segment can be archived.
+const archivableHeight = segmentEnd + retainedBlockCount
+
+// writeArchivableStore writes a store with the blocks up to segmentEnd, whose times are their heights, and a later snapshot.
+func writeArchivableStore(t *testing.T, directory string) {
+	assert.RequireNoError(t, openTestStore(t, directory).Close())
+	var records [][]byte
+	var parent protocol.Digest
+	for height := uint64(1); height <= segmentEnd; height++ {
+		block := &storedBlock{FinalizedBlock: newEmptyBlock(height)}
+		block.Block.TimestampMS, block.Block.Parent = height, parent
+		records, parent = append(records, assert.RequireValue(block.marshalRecord())), block.Block.ComputeDigest()
+	}
+	table := newTestChainTable(directory)
+	assert.RequireNoError(t, errors.Join(table.Put(1, records...), table.Close()))
+	encoded := (&snapshot{block: newEmptyBlock(archivableHeight).Block}).marshalFields()
+	assert.RequireNoError(t, durable.WriteDocument(getSnapshotPath(directory, archivableHeight), snapshotFormat, encoded))
+}
+
+// archiveAsEarlierRelease moves the first segment of the chain to destination, as `store archive` did.
+func archiveAsEarlierRelease(t *testing.T, directory, destination string, segmentSize uint64) {
+	owner := assert.RequireValue(readProgress(directory)).Owner
+	assert.RequireNoError(t, writeFixedDocument(getArchivedPath(directory), archivedFormat, &archivedRecord{segmentSize - 1, owner}))
+	assert.RequireNoError(t, os.Rename(getSegmentPath(directory, chainDirectory, 0), getSegmentPath(destination, "", 0)))
+}
 
 func writeArchivedVersion1(directory string) error {
 	return durable.WriteDocument(getArchivedPath(directory), durable.Format{Magic: "CSTDARCH", Version: 1}, binary.BigEndian.AppendUint64(nil, segmentEnd-1))
@@ -22,7 +46,7 @@ func TestWrongArchivedHeightHidesNoMissingSegment(t *testing.T) {
 	t.Parallel()
 	otherParty, otherCluster := Owner{testOwner.ClusterID, 2}, Owner{protocol.Digest{2}, testOwner.Party}
 	writeArchived := func(directory string, owner Owner) error {
-		return (&archiver{directory: directory, progress: &progress{Owner: owner}}).saveHeight(segmentEnd - 1)
+		return writeFixedDocument(getArchivedPath(directory), archivedFormat, &archivedRecord{segmentEnd - 1, owner})
 	}
 	for name, writeForeignFiles := range map[string]func(directory string) error{
 		"other party":   func(directory string) error { return writeArchived(directory, otherParty) },
@@ -48,9 +72,10 @@ func TestWrongArchivedHeightHidesNoMissingSegment(t *testing.T) {
 func TestOwnArchivedHeightSurvivesLossOfEitherFile(t *testing.T) {
 	t.Parallel()
 	for _, getPath := range []func(directory string) string{getArchivedPath, getProgressPath} {
-		directory, options := newArchivableStore(t)
+		directory := t.TempDir()
+		writeArchivableStore(t, directory)
 		assert.RequireNoError(t, AssignOwner(directory, testOwner))
-		requireFirstSegmentArchived(t, directory, options)
+		archiveAsEarlierRelease(t, directory, t.TempDir(), segmentEnd)
 		store := openTestStore(t, directory)
 		assert.RequireNoError(t, errors.Join(store.scrubProgress(), store.Close(), os.Remove(getPath(directory))))
 		store = openTestStoreWithPeers(t, directory, newTestPeers(t, openTestStore(t, t.TempDir())))
@@ -98,10 +123,44 @@ func TestChainOfAnotherClusterIsNotReplayed(t *testing.T) {
 	}
 }
 
-func TestArchivingSurvivesFirstStartOfReplica(t *testing.T) {
+func TestLostProgressHidesNoDamage(t *testing.T) {
 	t.Parallel()
-	directory, options := newArchivableStore(t)
-	assignOwner := sync.OnceValue(func() error { return AssignOwner(directory, testOwner) })
-	durabletest.SetSyncHook(t, options.Destination, func(*os.File) error { return assignOwner() })
-	requireFirstSegmentArchived(t, directory, options)
+	directory := t.TempDir()
+	writeArchivableStore(t, directory)
+	damageBlock(t, directory, 7)
+	flipBit(t, getProgressPath(directory), durable.HeaderSize+1)
+	for range 2 {
+		store := openTestStore(t, directory)
+		assert.CheckErrorText(t, store.CheckFiles(t.Context()), "progress fails its checksum")
+		assert.RequireNoError(t, store.Close())
+	}
+	// The replica takes all blocks as missing until it has verified them.
+	store := openTestStoreWithPeers(t, directory, newTestPeers(t, openTestStore(t, t.TempDir())))
+	if begin, end := store.getMissingBlocks(); begin > 7 || end <= 7 {
+		t.Errorf("the blocks [%d, %d) are missing, expected them to include block 7", begin, end)
+	}
+}
+
+// writeForeignBlocks stores the blocks [begin, end), which link only to each other.
+func writeForeignBlocks(t *testing.T, directory string, begin, end uint64) {
+	table := newTestChainTable(directory)
+	var parent protocol.Digest
+	for height := begin; height < end; height++ {
+		block := &storedBlock{FinalizedBlock: newEmptyBlock(height)}
+		block.Block.Parent, block.Certificate = parent, []byte("foreign")
+		assert.RequireNoError(t, table.Put(height, assert.RequireValue(block.marshalRecord())))
+		parent = block.Block.ComputeDigest()
+	}
+	assert.RequireNoError(t, table.Close())
+}
+
+func TestCheckOfForeignBlockSchedulesRepair(t *testing.T) {
+	t.Parallel()
+	chain, directory, peers := buildUnscrubbedStore(t)
+	writeForeignBlocks(t, directory, 1, 8)
+	peers.withholdsBlocks.Store(false)
+	store := openTestStoreWithPeers(t, directory, peers)
+	store.CheckBlock(7)
+	waitForRepairs(t, store)
+	assert.RequireNoError(t, chain.compareStore(t, store, 12))
 }

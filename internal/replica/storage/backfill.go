@@ -31,7 +31,7 @@ func (c *chainStore) backfillBlocks() error {
 		if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, errDamagedChild) {
 			return err // A peer that was not asked, or has not answered, may hold the block.
 		} else if err != nil {
-			return fmt.Errorf("%w; if the other parties have archived the block, `custody store archive` passes over it", errors.Join(err, c.recordPeerArchivedHeight()))
+			return fmt.Errorf("%w; if the other parties archived the block with an earlier release, one must configure that archive", errors.Join(err, c.recordPeerArchivedHeight()))
 		}
 		if rangeBegin == begin && begin > 1 {
 			below, err := readBlockHeader(c.blocks.table, begin-1)
@@ -242,14 +242,8 @@ func (c *chainStore) isDigestProven(height uint64, digest protocol.Digest) bool 
 // verifyBlock checks a peer's record. It drops an invalid certificate, since the
 // digest alone proves the block.
 func (c *chainStore) verifyBlock(record []byte, height uint64, digest protocol.Digest) (*storedBlock, error) {
-	block, err := parseBlockRecord(record, height)
+	block, err := verifyBlockRecord(record, height, digest)
 	if err != nil {
-		return nil, err
-	}
-	if actual := block.Block.ComputeDigest(); actual != digest {
-		return nil, fmt.Errorf("block %d has digest %s, expected %s", height, actual, digest)
-	}
-	if block, err = block.packFrames(); err != nil {
 		return nil, err
 	}
 	if block.Certificate != nil && c.peers.VerifyFinalization(block.Block, block.Certificate) != nil {

@@ -16,9 +16,7 @@ type chainStore struct {
 	repairer *repairer
 	blocks   *blockStore
 	progress progressFile
-	// lastFetched serves consecutive messages from one block of a source. It is not verified.
-	lastFetched atomic.Pointer[storedBlock]
-	// archivedHeight is the value that was last read from its file.
+	// archivedHeight is the content of its file.
 	archivedHeight atomic.Uint64
 }
 
@@ -98,6 +96,16 @@ func (c *chainStore) ReadBlock(height uint64) (protocol.FinalizedBlock, [][]byte
 		}
 	}
 	return block.FinalizedBlock, envelopes, nil
+}
+
+// readBlockRecords returns a non-empty prefix of the requested records from the local files.
+func (c *chainStore) readBlockRecords(requested RecordRange, byteLimit int) ([][]byte, error) {
+	cursor := c.blocks.table.NewCursor()
+	defer cursor.Close()
+	return collectRecords(requested.Count, byteLimit, func(offset uint64) ([]byte, error) {
+		record, err := cursor.Read(requested.First - offset)
+		return record, c.checkBlockRead(requested.First-offset, err)
+	})
 }
 
 // checkMessageRead is checkBlockRead, and also retries a range that waits for its child, since this damage may be new.

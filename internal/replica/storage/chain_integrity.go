@@ -92,3 +92,33 @@ func (c *chainStore) verifyBlocks(begin, end uint64, throttle throttleFunc) (for
 	}
 	return cmp.Or(checkParentLink(cursor, end-1), foreignErr)
 }
+
+// verifyBlockRecord checks a record against the digest of its block, and returns that with canonical frames.
+func verifyBlockRecord(record []byte, height uint64, digest protocol.Digest) (*storedBlock, error) {
+	block, err := parseBlockRecord(record, height)
+	if err != nil {
+		return nil, err
+	}
+	if actual := block.Block.ComputeDigest(); actual != digest {
+		return nil, fmt.Errorf("block %d has digest %s, expected %s", height, actual, digest)
+	}
+	return block.packFrames()
+}
+
+// authenticateBlock returns the digest of the block at height. It follows the parent digests from the last
+// block, because the blocks of another cluster link to each other, so no shorter walk suffices.
+func (c *chainStore) authenticateBlock(height uint64) (protocol.Digest, error) {
+	cursor, child := c.blocks.table.NewCursor(), c.blocks.last.Load().Block
+	defer cursor.Close()
+	for child.Height > height+1 && c.ctx.Err() == nil {
+		header, err := readBlockHeader(cursor, child.Height-1)
+		if err == nil && header.Block.ComputeDigest() != child.Parent {
+			err = &foreignBlockError{child.Height - 1}
+		}
+		if err != nil {
+			return protocol.Digest{}, c.checkBlockRead(child.Height-1, err)
+		}
+		child = header.Block
+	}
+	return child.Parent, c.ctx.Err()
+}

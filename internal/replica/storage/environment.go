@@ -22,7 +22,12 @@ type environment struct {
 	// peers is nil for a store that is opened offline.
 	peers Peers
 	// held and archive are the other sources of records. Each may be nil.
-	held, archive Source
+	held    Source
+	archive *archiveSource
+	catalog catalogFile
+	// catalogChecked is closed after the archiver's first attempt to read the archive's catalog.
+	catalogChecked chan struct{}
+	archiveMetrics archiveMetrics
 	// permits has the pool of each Reach.
 	permits [reachCount]chan struct{}
 	// version5Height is that of the first block of version 5, or 0 until its rules entry is appended.

@@ -31,6 +31,7 @@ const segmentEnd, retainedBlockCount = 4 * blocksPerRange, 4 * blocksPerRange
 var testLimits = limits{
 	chainSegmentSize: segmentEnd, retainedBlockCount: retainedBlockCount, snapshotScrubInterval: 10 * time.Second,
 	filesPerInventoryStep: 100,
+	logSegmentSize:        SegmentSize,
 	blockCacheBytes:       16 << 10,
 	cacheSlots:            2,
 	held:                  heldLimits{segmentSize: 8, byteCount: 32 << 10},
@@ -60,10 +61,6 @@ func openTestStoreWithLimits(t testing.TB, directory string, peers Peers, sizes 
 }
 
 func newTestChainTable(directory string) *durable.Table { return newChainTable(directory, segmentEnd) }
-
-func archiveTestStore(t testing.TB, directory string, options ArchiveOptions) (ArchiveSummary, error) {
-	return archiveWithLimits(t.Context(), directory, options, testLimits)
-}
 
 // setFingerprintKey gives the new store in directory a known key.
 func setFingerprintKey(t testing.TB, directory string, key [16]byte) {

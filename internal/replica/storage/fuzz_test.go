@@ -52,3 +52,37 @@ func FuzzParseBlockRecord(f *testing.F) {
 		}
 	})
 }
+
+func FuzzParseCatalog(f *testing.F) {
+	f.Add((&catalog{Chain: []chainSegment{{IsVerified: true}}, Damaged: []objectID{{TableBlocks, 0}}}).marshalFields())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		parsed, err := parseCatalog(data)
+		if err != nil {
+			return
+		}
+		for _, id := range parsed.Damaged {
+			parsed.hasObject(id)
+		}
+		if len(parsed.marshalFields()) != len(data) {
+			t.Fatalf("the catalog of %d bytes has another size when it is encoded again", len(data))
+		}
+	})
+}
+
+func FuzzParseIDList(f *testing.F) {
+	f.Add((&idList{ids: append(make([][]byte, entriesPerIDList-1), []byte("id"))}).marshalFields())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if list, err := parseIDList(data); err == nil && !bytes.Equal(list.marshalFields(), data) {
+			t.Fatalf("the list %x is encoded differently", data)
+		}
+	})
+}
+
+func FuzzParseObjectName(f *testing.F) {
+	f.Add("log/level-1/00000012.segment")
+	f.Fuzz(func(t *testing.T, name string) {
+		if id, isValid := parseObjectName(name); isValid && id.getName() != name {
+			t.Fatalf("the name %q is parsed as %+v", name, id)
+		}
+	})
+}

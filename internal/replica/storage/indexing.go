@@ -15,7 +15,6 @@ import (
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/replica/matches"
 	"github.com/purlane/custody/internal/replica/storage/idindex"
-	"github.com/purlane/custody/receipt"
 )
 
 const (
@@ -174,12 +173,12 @@ func (x *requestIndex) scanPairs(target *idindex.Index, workerCount int, begin, 
 // readPairs returns the pairs that target must have for the entries [begin, end), or fails.
 func (x *requestIndex) readPairs(ctx context.Context, target *idindex.Index, reach Reach, begin, end uint64) ([]idindex.Pair, error) {
 	pairs, entryCount := make([]idindex.Pair, 0, end-begin), uint64(0)
-	scan := logScan{ctx: ctx, log: x.log, reach: reach, visitEntry: func(index uint64, entry []byte) {
+	scan := logScan{ctx: ctx, log: x.log, reach: reach, visitID: func(index uint64, id []byte) {
 		if index < begin || index >= end {
 			return
 		}
 		entryCount++
-		if id := receipt.ParseRequestID(entry); id != nil {
+		if id != nil {
 			pairs = append(pairs, idindex.Pair{Fingerprint: x.computeEntryFingerprint(target, index, id), Index: index})
 		}
 	}}
@@ -209,7 +208,7 @@ func (x *requestIndex) verifyIndexHistory() error {
 	if err := scan.scanEntries(indexed.Size-1, indexed.Size); err != nil {
 		return err
 	}
-	root, err := x.log.ReadSubtreeHash(0, indexed.Size)
+	root, err := scan.newReader().ReadSubtreeHash(0, indexed.Size)
 	if err != nil || root == indexed.Root {
 		return err
 	}
@@ -235,13 +234,13 @@ func (x *requestIndex) verifyUnsaltedRuns() error {
 }
 
 // countUnindexedSamples looks up the last requests of covered. It does not wait for peers,
-// and passes over damaged entries.
+// and passes over damaged and archived entries.
 func (x *requestIndex) countUnindexedSamples(covered idindex.Range) (missingCount int, err error) {
 	var pairs []idindex.Pair
 	for end := covered.End; end > covered.Begin && len(pairs) < sampledPairCount && covered.End-end < entriesPerRange; {
 		begin := end - min(end-covered.Begin, sampledPairCount)
 		sample, err := x.readPairs(x.ctx, x.ids, ReachLocal, begin, end)
-		if err != nil && !errors.Is(x.log.checkLogRead(begin, err), ErrCorrupt) {
+		if err != nil && !errors.Is(err, ErrUnavailable) && !errors.Is(x.log.checkLogRead(begin, err), ErrCorrupt) {
 			return 0, err
 		}
 		pairs, end = append(pairs, sample...), begin
@@ -279,6 +278,9 @@ func (x *requestIndex) verifyMainIndex() error {
 // extendMainIndex passes the pairs from the main index's end up to size to insert, and so fetches
 // their entries. That end is the point from which an interrupted backfill resumes.
 func (x *requestIndex) extendMainIndex(size uint64, insert func(pairs []idindex.Pair, end uint64) error) error {
+	if size-x.ids.GetEnd() >= x.limits.countSegmentEntries() {
+		x.waitForCatalog()
+	}
 	for begin := x.ids.GetEnd(); begin < size; begin = x.ids.GetEnd() {
 		end := min(begin+entriesPerBackfillStep, size)
 		if err := x.ids.WaitForMergeBacklog(x.ctx); err != nil {

@@ -69,6 +69,7 @@ type inventoryPass struct {
 }
 
 func (v *inventory) advanceInventoryRepeatedly() {
+	v.waitForCatalog()
 	for delay := time.Duration(0); wait.SleepFor(v.ctx, delay) == nil; {
 		delay = inventoryPassInterval
 		if _, isRunning := v.advanceInventory(); isRunning {
@@ -180,6 +181,8 @@ func (v *inventory) findSegmentFrom(first segmentID, archivedHeight uint64) (seg
 		size := v.getTable(segment.table).GetSegmentSize()
 		number := segment.number * size
 		switch segment.table {
+		case TableChunks:
+			number = max(number, v.log.GetLeavingSize()/fanOut)
 		case TableAttachments:
 			number = v.log.attachmentList.findIndexFrom(number)
 		case TableBlocks:
@@ -277,8 +280,8 @@ func (v *inventory) checkChainEnd() error {
 // does not match its digest, the file may be of another log, so all its ranges are verified.
 func (v *inventory) checkLevelSegment(level int, segment uint64) (failure error) {
 	head := v.log.tree.head.Load()
-	begin := segment * SegmentSize
-	end := min(begin+SegmentSize, countRecords(head.size, level))
+	begin := segment * v.limits.logSegmentSize
+	end := min(begin+v.limits.logSegmentSize, countRecords(head.size, level))
 	checkRecord, err := readOccupancy(head.tables[level], segment)
 	if err != nil {
 		return err

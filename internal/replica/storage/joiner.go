@@ -209,9 +209,15 @@ func (x *requestIndex) checkKeysAreNew(pairs []idindex.Pair) error {
 	}
 	for _, candidate := range candidates {
 		index := pairs[candidate.Position].Index
-		earlierKey, earlierErr := x.readIndexKey(candidate.Index)
 		key, err := x.readIndexKey(index)
-		if err := errors.Join(earlierErr, err); err != nil {
+		if err != nil {
+			return err
+		}
+		if x.log.isExcludedByTag(candidate.Index, key) {
+			continue
+		}
+		earlierKey, err := x.readIndexKey(candidate.Index)
+		if err != nil {
 			return err
 		}
 		if bytes.Equal(earlierKey, key) {
@@ -222,7 +228,7 @@ func (x *requestIndex) checkKeysAreNew(pairs []idindex.Pair) error {
 }
 
 func (x *requestIndex) readIndexKey(index uint64) ([]byte, error) {
-	entry, err := x.log.ReadEntry(index)
+	entry, err := x.log.newLogReader(x.ctx, ReachBackground).ReadEntry(index)
 	if err != nil {
 		return nil, err
 	}

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"errors"
-	"sync/atomic"
 
 	"github.com/purlane/custody/internal/platform/durable"
 )
@@ -21,8 +20,10 @@ type logStore struct {
 	// openedSize is the tree size of the snapshot that Open found.
 	openedSize uint64
 	unfetched  unfetchedEntries
-	// leavingSize is the result of GetLeavingSize.
-	leavingSize atomic.Uint64
+	// tags and kept stand in for the chunks that are leaving.
+	tags, kept *durable.Table
+	// prefetched has the canonical chunks that a remote read has fetched beyond the one that it needed.
+	prefetched slotCache[[]byte]
 }
 
 // GetSize returns the number of entries.
@@ -67,7 +68,9 @@ func (l *logStore) checkLogRead(index uint64, err error) error {
 	return l.repairer.checkRead(dataRange{logRange, index / entriesPerRange}, err)
 }
 
-func (l *logStore) listLogTables() []*durable.Table { return append(l.tree.tables[:], l.attachments) }
+func (l *logStore) listLogTables() []*durable.Table {
+	return append(l.tree.tables[:], l.attachments, l.tags, l.kept)
+}
 
 // syncLog makes the written records of the log durable.
 func (l *logStore) syncLog() (err error) {
@@ -80,7 +83,7 @@ func (l *logStore) syncLog() (err error) {
 // syncEntries makes the stored records of the entries [begin, end) durable. A scan accepts those that
 // an earlier process left in the page cache, and syncLog covers only the writes of this one.
 func (l *logStore) syncEntries(begin, end uint64) error {
-	err := l.attachments.SyncRange(begin, end)
+	err := errors.Join(l.attachments.SyncRange(begin, end), l.kept.SyncRange(begin/fanOut, end/fanOut+1), l.tags.SyncRange(begin/entriesPerTagRecord, end/entriesPerTagRecord+1))
 	for level, table := range l.tree.tables {
 		err = errors.Join(err, table.SyncRange(countRecords(begin, level), countRecords(end, level)+1))
 	}

@@ -35,10 +35,6 @@ func (l *logStore) isRecordRetained(level int, number uint64) bool {
 	return level > 0 || number >= countRecords(l.GetLeavingSize(), 0)
 }
 
-// GetLeavingSize returns the number of entries whose chunks the archiver has deleted, or is about to.
-// Whoever needs such a chunk later must hold it, even if it is still readable.
-func (l *logStore) GetLeavingSize() uint64 { return l.leavingSize.Load() }
-
 // canFetch reports whether the reach has a remote source.
 func (r *logReader) canFetch() bool { return len(r.log.listRemoteSources(r.reach)) > 0 }
 
@@ -131,9 +127,22 @@ func (h *treeHead) readThrough(level int, number uint64) ([]byte, error) {
 	if !errors.Is(err, ErrCorrupt) || h.reader == nil {
 		return record, err
 	}
-	records, err := h.reader.readAbsentRecords(h, level, number, 1, err)
+	// A tile or a check reads consecutive chunks, and one request for all of them costs as much as one for each.
+	prefetched, count := h.reader.log.prefetched, uint64(1)
+	if level == 0 && reachRules[h.reader.reach].prefetches {
+		if found := prefetched.get(number); found != nil {
+			return *found, nil
+		}
+		count = min(fanOut-number%fanOut, countRecords(h.size, 0)-number)
+	}
+	records, err := h.reader.readAbsentRecords(h, level, number, count, err)
 	if err != nil {
 		return nil, err
+	}
+	for offset, record := range records[1:] {
+		if len(record) <= maxCachedChunkSize {
+			prefetched.put(number+1+uint64(offset), &record)
+		}
 	}
 	return records[0], nil
 }
@@ -141,8 +150,16 @@ func (h *treeHead) readThrough(level int, number uint64) ([]byte, error) {
 // readAbsentRecords fetches up to count records, the first of which has failed in its table with cause.
 // It writes the branches to their tables, because all branches stay local.
 func (r *logReader) readAbsentRecords(head *treeHead, level int, first, count uint64, cause error) ([][]byte, error) {
+	isDamaged := r.log.isRecordExpected(level, first)
+	if !r.log.isRecordRetained(level, first) {
+		var record []byte
+		if record, cause = r.log.readKeptChunk(head, first); cause == nil {
+			return [][]byte{record}, nil
+		}
+		isDamaged = errors.Is(cause, ErrCorrupt)
+	}
 	records, err := r.fetchLevel(head, level, first, count)
-	switch isDamaged := r.log.isRecordExpected(level, first); {
+	switch {
 	case isDamaged && err != nil:
 		return nil, cause
 	case isDamaged:
@@ -153,27 +170,33 @@ func (r *logReader) readAbsentRecords(head *treeHead, level int, first, count ui
 	return records, err
 }
 
-// fetchLevel fetches a non-empty prefix of count records. It reads their digests first,
-// so that no fetch holds a permit while it waits for that of a parent.
+// fetchLevel fetches a non-empty prefix of count records.
 func (r *logReader) fetchLevel(head *treeHead, level int, first, count uint64) ([][]byte, error) {
-	digests, err := collectRecords(min(count, maxFetchedRecordCount), maxFetchedRecordCount*sha256.Size, func(offset uint64) ([]byte, error) {
-		parent, err := head.readBranch(level+1, (first+offset)/fanOut)
+	requested, verify, err := head.prepareFetch(level, first, count)
+	if err != nil {
+		return nil, err
+	}
+	return r.fetchRange(requested, verify)
+}
+
+// prepareFetch returns a non-empty prefix of count records, and the function that verifies them. It reads
+// their digests at once, so that no fetch holds a permit while it waits for that of a parent.
+func (h *treeHead) prepareFetch(level int, first, count uint64) (requested RecordRange, verify func(records [][]byte) error, err error) {
+	digests, err := collectRecords(count, maxFetchedRecordCount*sha256.Size, func(offset uint64) ([]byte, error) {
+		parent, err := h.readBranch(level+1, (first+offset)/fanOut)
 		if err != nil {
 			return nil, err
 		}
 		return parent.digests[(first+offset)%fanOut][:], nil
 	})
-	if err != nil {
-		return nil, err
-	}
-	return r.fetchRange(RecordRange{Table: TableID(level), First: first, Count: uint64(len(digests))}, func(records [][]byte) error {
+	return RecordRange{Table: TableID(level), First: first, Count: uint64(len(digests))}, func(records [][]byte) error {
 		for i, record := range records {
 			if !hasDigest(record, digests[i]) {
 				return fmt.Errorf("record %d of log level %d does not match its digest", first+uint64(i), level)
 			}
 		}
 		return nil
-	})
+	}, err
 }
 
 func hasDigest(data, expected []byte) bool {

@@ -36,6 +36,7 @@ func newStoreMetrics(registerer prometheus.Registerer, store *Store) storeMetric
 	addGauge("id_index_runs", "Number of sorted runs in the request ID index.", func() float64 { return float64(store.getLiveIndex().GetStatistics().RunCount) })
 	addGauge("id_index_unfiltered_runs", "Number of runs whose filter is not in memory.", func() float64 { return float64(store.getLiveIndex().GetStatistics().UnfilteredRunCount) })
 	addGauge("id_index_filter_bytes", "Memory of the request ID index's filters.", func() float64 { return float64(store.getLiveIndex().GetStatistics().FilterBytes) })
+	registerArchiveGauges(registerer, store)
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "custody_storage_id_index_page_reads_total", Help: "Pages that lookups of request IDs have read."},
 		func() float64 { return float64(store.getLiveIndex().GetStatistics().PageReadCount) })
 	return storeMetrics{

@@ -24,6 +24,10 @@ const SegmentSize = 1 << 16
 type limits struct {
 	// chainSegmentSize is a multiple of blocksPerRange.
 	chainSegmentSize, retainedBlockCount uint64
+	// logSegmentSize is that of the levels of the log, and a multiple of chunksPerIDList.
+	logSegmentSize uint64
+	// archiveInterval is the pause of an idle archiver. archiveScrubInterval separates the starts of two passes over the archive.
+	archiveInterval, archiveScrubInterval time.Duration
 	// filesPerInventoryStep bounds the files that one status examines.
 	filesPerInventoryStep int
 	// snapshotScrubInterval is short, because a start depends on the snapshots and a pass of the scrubber can take days.
@@ -41,6 +45,7 @@ func getDefaultLimits() limits {
 	return limits{
 		chainSegmentSize: SegmentSize, retainedBlockCount: RetainedBlockCount, snapshotScrubInterval: 10 * time.Second,
 		filesPerInventoryStep: 2048, blockCacheBytes: 16 << 20, cacheSlots: 8192, ids: idindex.GetDefaultLimits(), minJoinerGap: defaultMinJoinerGap,
+		logSegmentSize: SegmentSize, archiveInterval: 10 * time.Second, archiveScrubInterval: 30 * 24 * time.Hour,
 		held: heldLimits{segmentSize: 1 << 14, byteCount: 1 << 30},
 	}
 }
@@ -49,6 +54,8 @@ func getDefaultLimits() limits {
 type Options struct {
 	Owner Owner
 	Peers Peers
+	// Archive may be nil. A store without Peers only reads it.
+	Archive *ArchiveOptions
 	// FetchAnswer, unless nil, returns an answer that three peers give. A joiner needs it to replay a block without a resolution record.
 	FetchAnswer func(context.Context, matches.Query) (matches.Answer, error)
 	// IsForeignState, unless nil, reports whether the state in a snapshot is of another cluster.
@@ -65,7 +72,12 @@ func GetDirectory(dataDirectory string) string { return filepath.Join(dataDirect
 // Open opens the store in directory for offline use: it is OpenWithPeers and
 // Start for a store that can neither fetch nor repair anything.
 func Open(directory string, logger *slog.Logger, metrics prometheus.Registerer) (*Store, error) {
-	return openOffline(directory, Options{Logger: logger, Metrics: metrics}, getDefaultLimits())
+	return OpenOffline(directory, Options{Logger: logger, Metrics: metrics})
+}
+
+// OpenOffline is Open with options, which have no Peers.
+func OpenOffline(directory string, options Options) (*Store, error) {
+	return openOffline(directory, options, getDefaultLimits())
 }
 
 func openOffline(directory string, options Options, sizes limits) (*Store, error) {
@@ -99,7 +111,12 @@ func openWithLimits(ctx context.Context, directory string, options Options, size
 	}
 	shared := &environment{directory: directory, limits: sizes, logger: options.Logger, peers: options.Peers, permits: newPermitPools(), failed: make(chan struct{})}
 	shared.ctx, shared.cancel = context.WithCancel(ctx)
+	shared.catalogChecked, shared.archiveMetrics = make(chan struct{}), newArchiveMetrics(options.Metrics)
 	s := newStore(shared, lock)
+	if options.Archive != nil {
+		s.archive = newArchiveSource(shared, *options.Archive)
+		s.archiver = newArchiver(s, options.Owner)
+	}
 	s.resolutions, s.fetchAnswer = newResolutionTable(directory), options.FetchAnswer
 	if err := s.openFiles(options.Owner, options.IsForeignState); err != nil {
 		s.cancel()
@@ -129,7 +146,7 @@ func (s *Store) openFiles(owner Owner, isForeignState func(state []byte) bool) (
 		return err
 	}
 	s.inventory.verifiedBlock = s.openedSnapshot.block
-	if s.tree, err = openTree(filepath.Join(s.directory, "log"), s.limits.cacheSlots, &s.openedSnapshot.edge); err != nil {
+	if s.tree, err = openTree(filepath.Join(s.directory, "log"), s.limits.logSegmentSize, s.limits.cacheSlots, &s.openedSnapshot.edge); err != nil {
 		return err
 	}
 	s.tree.head.Load().reader = s.logReader
@@ -137,7 +154,12 @@ func (s *Store) openFiles(owner Owner, isForeignState func(state []byte) bool) (
 	// An envelope that an earlier process has acknowledged can follow the last stored block.
 	s.heldChunks = newHeldChunks(s.directory, s.limits.held, s.GetTimestampMS()+uint64(maxPinDuration.Milliseconds()))
 	s.held = s.heldChunks
+	s.openRetentionTables()
+	s.prefetched = make(slotCache[[]byte], s.limits.cacheSlots/oldChunkDivisor+fanOut)
 	if err := s.openProgress(owner); err != nil {
+		return err
+	}
+	if err := errors.Join(s.loadArchivedHeight(), s.openCatalog(owner)); err != nil {
 		return err
 	}
 	if s.peers != nil {
@@ -146,6 +168,16 @@ func (s *Store) openFiles(owner Owner, isForeignState func(state []byte) bool) (
 		}
 	}
 	return s.openMainIndex()
+}
+
+// openCatalog leaves it to the archiver to replace a damaged file.
+func (s *Store) openCatalog(owner Owner) error {
+	damage, err := s.catalog.loadCatalog(s.directory, owner)
+	if damage != nil {
+		s.logger.Warn("discarding the local copy of the archive's catalog", "cause", damage)
+		s.discardedFiles = errors.Join(s.discardedFiles, damage)
+	}
+	return err
 }
 
 // openDamage resumes the repairs of the previous process.
@@ -166,6 +198,10 @@ func (s *Store) openDamage() error {
 // of its snapshot's entries, unless it becomes a joiner, which does that in the background.
 // It starts to scrub and to repair, and fetches old blocks once the index is complete.
 func (s *Store) Start() error {
+	if s.archiver != nil && s.peers != nil {
+		s.background.Go(s.archiver.archiveRepeatedly)
+		s.background.Go(s.archiver.scrubArchiveRepeatedly)
+	}
 	if err := s.startIndex(); err != nil {
 		return err
 	}
@@ -196,6 +232,7 @@ func (s *Store) runBackfill(listedSize uint64) {
 	if !s.attachmentList.isComplete.Load() {
 		s.background.Go(func() { s.completeAttachmentList(listedSize) })
 	}
+	s.waitForCatalog()
 	_ = s.retryUntilDone("fetch old blocks", s.backfillBlocks)
 }
 

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"slices"
 	"sync"
@@ -158,9 +157,11 @@ func (x *requestIndex) searchRest(probe *Probe, found findings, size uint64) (fi
 	return found, nil
 }
 
-// selectCandidates keeps the candidates in [begin, end).
-func (x *requestIndex) selectCandidates(_ *Probe, candidates []idindex.Candidate, begin, end uint64) []idindex.Candidate {
-	return slices.DeleteFunc(candidates, func(candidate idindex.Candidate) bool { return candidate.Index < begin || candidate.Index >= end })
+// selectCandidates keeps the candidates in [begin, end), except those whose tags show that they are false.
+func (x *requestIndex) selectCandidates(probe *Probe, candidates []idindex.Candidate, begin, end uint64) []idindex.Candidate {
+	return slices.DeleteFunc(candidates, func(candidate idindex.Candidate) bool {
+		return candidate.Index < begin || candidate.Index >= end || x.log.isExcludedByTag(candidate.Index, probe.keys[candidate.Position])
+	})
 }
 
 // loadFindings returns findings that begin at the first entry. It searches again if the first
@@ -282,15 +283,11 @@ func readInParallel(reader *logReader, indexes []uint64) ([]SaltedEntry, error) 
 	return slices.Concat(results...), err
 }
 
-// FindRequest returns the index of the entry that ProbeAllSpellings finds for id. It does not wait
-// for a repair. A joiner returns ErrUnavailable unless it has logged id itself, in that spelling.
-func (x *requestIndex) FindRequest(id []byte) (index uint64, found bool, err error) {
-	ctx, cancel := context.WithTimeout(x.ctx, exportTimeout)
-	defer cancel()
+func (x *requestIndex) findRequest(reader *logReader, id []byte) (index uint64, found bool, err error) {
 	probe, isComplete := &Probe{ids: [][]byte{id}}, x.isIndexCompleted()
 	probe.setKeys(true)
 	probe.findings.Store(&findings{end: x.getLiveIndex().GetBegin()})
-	result, err := x.findAll(x.log.newLogReader(ctx, ReachPublic), probe, x.log.GetSize())
+	result, err := x.findAll(reader, probe, x.log.GetSize())
 	if err != nil {
 		return 0, false, err
 	}

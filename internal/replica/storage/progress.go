@@ -101,7 +101,7 @@ func (f *progressFile) saveProgress(change func(*progress)) error {
 }
 
 // openProgress replaces a file that is lost or of another owner, except in a store that is opened
-// offline: there a lost one must fail each check, and archiving, until the replica has run.
+// offline: there a lost one must fail each check until the replica has run.
 func (s *Store) openProgress(owner Owner) error {
 	file, snapshotHeight := &s.progress, s.highestSnapshotHeight
 	if err := file.loadProgress(s.directory, snapshotHeight); err != nil {
@@ -138,14 +138,13 @@ func (c *chainStore) scrubProgress() error {
 type Absence struct {
 	// LastHeight is the highest such block, or 0.
 	LastHeight uint64
-	// ArchivedHeight is the height up to which the blocks are in this or another party's archive.
+	// ArchivedHeight is the height up to which the blocks are in this or another party's archive, from which no replica serves them.
 	ArchivedHeight uint64
 }
 
 // GetAbsence returns what the store tells its peers.
 func (c *chainStore) GetAbsence() Absence {
-	archivedHeight := c.getArchivedHeight()
-	absence := Absence{LastHeight: archivedHeight, ArchivedHeight: max(archivedHeight, c.progress.current.Load().HighestPeerArchivedHeight)}
+	absence := Absence{LastHeight: c.getArchivedHeight(), ArchivedHeight: max(c.getUnservedHeight(), c.progress.current.Load().HighestPeerArchivedHeight)}
 	if begin, end := c.getMissingBlocks(); begin < end {
 		absence.LastHeight = end - 1
 	}

@@ -1,16 +1,15 @@
 package storage
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"time"
+	"sync"
+	"sync/atomic"
 
 	"github.com/purlane/custody/receipt"
 )
-
-// exportTimeout bounds the wait of a peer's request for the archive, because that peer's later requests queue behind it.
-const exportTimeout = 2 * time.Second
 
 // Reader is the store's one read path. It tries the local file, the held chunks, the archive and the peers,
 // as far as its Reach allows, and returns only what it has verified: a record of the log by the digest in its
@@ -20,16 +19,30 @@ const exportTimeout = 2 * time.Second
 type Reader struct {
 	*logReader
 	chain *chainStore
+	index *requestIndex
+	// lastFetched serves consecutive messages from one block of a source. It is not verified.
+	lastFetched atomic.Pointer[storedBlock]
 }
 
 // NewReader returns a reader whose remote reads end with ctx.
 func (s *Store) NewReader(ctx context.Context, reach Reach) *Reader {
-	return &Reader{s.newLogReader(ctx, reach), s.chainStore}
+	return &Reader{logReader: s.newLogReader(ctx, reach), chain: s.chainStore, index: s.requestIndex}
 }
 
 // ReadRecords is Reader.ReadRecords with ReachLocal.
 func (s *Store) ReadRecords(indexes []uint64) ([]Record, error) {
 	return s.NewReader(s.ctx, ReachLocal).ReadRecords(indexes)
+}
+
+// FindRequest is Reader.FindRequest with ReachLocal.
+func (s *Store) FindRequest(id []byte) (index uint64, found bool, err error) {
+	return s.findRequest(s.logReader, id)
+}
+
+// FindRequest returns the index of the entry that ProbeAllSpellings finds for id. It does not wait
+// for a repair. A joiner returns ErrUnavailable unless it has logged id itself, in that spelling.
+func (r *Reader) FindRequest(id []byte) (index uint64, found bool, err error) {
+	return r.index.findRequest(r.logReader, id)
 }
 
 // ReadRecords returns the entries at indexes with their attachments. For a
@@ -55,6 +68,25 @@ func (r *Reader) ReadRecords(indexes []uint64) ([]Record, error) {
 	return records, nil
 }
 
+// FetchOpenings returns the salt and message of each request at indexes, or nil for one that no source supplies before ctx ends.
+func (s *Store) FetchOpenings(ctx context.Context, indexes []uint64) [][]byte {
+	openings, workerCount := make([][]byte, len(indexes)), min(len(indexes), reachRules[ReachIntake].permitCount)
+	var workers sync.WaitGroup
+	for worker := range workerCount {
+		workers.Go(func() {
+			// Neighbours often share their block, so one reader takes them all.
+			reader := s.NewReader(ctx, ReachIntake)
+			for i := worker * len(indexes) / workerCount; i < (worker+1)*len(indexes)/workerCount && ctx.Err() == nil; i++ {
+				if records, err := reader.ReadRecords(indexes[i : i+1]); err == nil {
+					openings[i] = bytes.Clone(records[0].Attachment) // The copy lets the block be freed.
+				}
+			}
+		})
+	}
+	workers.Wait()
+	return openings
+}
+
 // readOpening returns the salt and message of a request.
 func (r *Reader) readOpening(request *leaf) ([]byte, error) {
 	opening := request.opening
@@ -65,7 +97,7 @@ func (r *Reader) readOpening(request *leaf) ([]byte, error) {
 	if !errors.Is(cause, ErrMessageUnavailable) && !errors.Is(cause, ErrCorrupt) || !r.canFetch() {
 		return nil, cause
 	}
-	if block := r.chain.lastFetched.Load(); block != nil && block.Block.Height == opening.height {
+	if block := r.lastFetched.Load(); block != nil && block.Block.Height == opening.height {
 		if verified, err := verifyOpening(block, request); err == nil {
 			return verified, nil
 		}
@@ -77,7 +109,7 @@ func (r *Reader) readOpening(request *leaf) ([]byte, error) {
 			return err
 		}
 		if verified, err = verifyOpening(block, request); err == nil {
-			r.chain.lastFetched.Store(block)
+			r.lastFetched.Store(block)
 		}
 		return err
 	})
@@ -122,39 +154,34 @@ func (l locator) selectBytes(envelope []byte) ([]byte, error) {
 
 // ExportRecords returns a prefix of requested for a peer. It ends with the record
 // that reaches byteLimit, or before one that is unavailable or damaged.
-func (s *Store) ExportRecords(requested RecordRange, byteLimit int) [][]byte {
-	if requested.Table == TablePages {
+func (s *Store) ExportRecords(requested RecordRange, byteLimit int) (records [][]byte) {
+	switch {
+	case requested.Table == TablePages:
 		return s.exportPage(requested.Digest)
-	}
-	ctx, cancel := context.WithTimeout(s.ctx, exportTimeout)
-	defer cancel()
-	reader := s.NewReader(ctx, ReachArchive)
-	if requested.IsLocalOnly {
-		reader.reach = ReachLocal
-	}
-	if requested.Table == TableBlocks {
-		return reader.exportBlocks(requested, byteLimit)
-	}
-	records, _ := reader.ReadRange(requested, byteLimit) // The peer has other sources.
-	return records
-}
-
-// exportBlocks relies on the checksums: only the peer has the child that authenticates the first block.
-func (r *Reader) exportBlocks(requested RecordRange, byteLimit int) [][]byte {
-	if requested.First > r.chain.GetHeight() {
+	case requested.Count == 0 || requested.Table > TableBlocks:
 		return nil
+	case requested.Table == TableBlocks:
+		if checkHeight(requested.First, s.GetHeight()) != nil {
+			return nil
+		}
+		requested.Count = min(requested.Count, requested.First)
+		records, _ = s.readBlockRecords(requested, byteLimit) // The peer has other sources.
+	default:
+		records, _ = s.ReadRange(requested, byteLimit)
 	}
-	cursor := r.chain.blocks.table.NewCursor()
-	defer cursor.Close()
-	requested.Count = min(requested.Count, requested.First)
-	records, err := collectRecords(requested.Count, byteLimit, func(offset uint64) ([]byte, error) {
-		record, err := cursor.Read(requested.First - offset)
-		return record, r.chain.checkBlockRead(requested.First-offset, err)
-	})
-	if err != nil && r.canFetch() {
-		records, _ = r.fetchRange(requested, func([][]byte) error { return nil }) // The peer has other sources.
+	if len(records) > 0 || requested.IsLocalOnly || s.archive == nil || !s.archive.mayHaveRecord(requested) {
+		return records
 	}
-	return limitRecords(records, byteLimit)
+	return limitRecords(s.archive.exports.exportRecords(requested, func() (records [][]byte) {
+		reader := s.newLogReader(s.ctx, ReachArchive)
+		if requested.Table != TableBlocks {
+			records, _ = reader.ReadRange(requested, archiveReadBytes)
+			return records
+		}
+		// Like a local block, these have only passed their checksums. The peer has the child that authenticates them.
+		records, _ = reader.fetchRange(requested, func([][]byte) error { return nil })
+		return records
+	}), byteLimit)
 }
 
 // collectRecords calls read with each offset below count, until it fails or the records

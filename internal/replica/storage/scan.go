@@ -3,6 +3,8 @@ package storage
 import (
 	"context"
 	"errors"
+
+	"github.com/purlane/custody/receipt"
 )
 
 // logScan verifies a range of the log from the root downwards. Scrubbing, repair,
@@ -15,8 +17,8 @@ type logScan struct {
 	reach Reach
 	// throttle, unless nil, is called with the size of each stored record.
 	throttle throttleFunc
-	// visitEntry, unless nil, is called with each entry of the range's chunks, in order.
-	visitEntry func(index uint64, entry []byte)
+	// visitID, unless nil, is called in order with the request ID, or nil, of each entry of the range and of some beside it.
+	visitID    func(index uint64, id []byte)
 	hasFetched bool
 }
 
@@ -25,16 +27,31 @@ func (s *logScan) newReader() *logReader { return s.log.newLogReader(s.ctx, s.re
 // scanEntries verifies the entries [begin, end) with all that belongs to them.
 // What it has fetched is durable when it returns nil.
 func (s *logScan) scanEntries(begin, end uint64) error {
-	if err := s.scanLevels(0, begin, end); err != nil {
-		return err
+	// A store that has fallen back to an old snapshot can be smaller than its catalog states.
+	leavingSize := min(s.log.GetLeavingSize(), s.log.GetSize()/entriesPerIDList*entriesPerIDList)
+	retainedBegin := min(max(begin, leavingSize), end)
+	if begin < retainedBegin {
+		if err := s.scanLeavingEntries(begin, retainedBegin); err != nil {
+			return err
+		}
 	}
-	if edgeNumber := countRecords(s.head.size, 0); end > edgeNumber*fanOut {
-		if err := s.scanLeaves(edgeNumber, s.head.edgeChunk.leaves[:countEdgeChildren(s.head.size, 0)]); err != nil {
+	if retainedBegin < end {
+		if err := s.scanRetainedEntries(retainedBegin, end); err != nil {
 			return err
 		}
 	}
 	if s.hasFetched {
 		return s.log.checkWrite(s.log.syncLog())
+	}
+	return nil
+}
+
+func (s *logScan) scanRetainedEntries(begin, end uint64) error {
+	if err := s.scanLevels(0, begin, end); err != nil {
+		return err
+	}
+	if edgeNumber := countRecords(s.head.size, 0); end > edgeNumber*fanOut {
+		return s.scanLeaves(edgeNumber, s.head.edgeChunk.leaves[:countEdgeChildren(s.head.size, 0)])
 	}
 	return nil
 }
@@ -114,16 +131,22 @@ func (s *logScan) scanRecord(level int, number uint64, record []byte) error {
 }
 
 func (s *logScan) scanLeaves(chunkNumber uint64, leaves []leaf) error {
+	if err := s.scanAttachments(chunkNumber, leaves); err != nil || s.visitID == nil {
+		return err
+	}
 	for position := range leaves {
-		value, index := &leaves[position], chunkNumber*fanOut+uint64(position)
-		if value.hasSeparateAttachment() {
+		s.visitID(chunkNumber*fanOut+uint64(position), receipt.ParseRequestID(leaves[position].data))
+	}
+	return nil
+}
+
+func (s *logScan) scanAttachments(chunkNumber uint64, leaves []leaf) error {
+	for position := range leaves {
+		if value, index := &leaves[position], chunkNumber*fanOut+uint64(position); value.hasSeparateAttachment() {
 			if err := s.scanAttachment(index, value.secret); err != nil {
 				return err
 			}
 			s.log.attachmentList.addIndex(index)
-		}
-		if s.visitEntry != nil {
-			s.visitEntry(index, value.data)
 		}
 	}
 	return nil

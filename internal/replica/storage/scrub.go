@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -24,6 +25,20 @@ type throttleFunc = func(byteCount int) error
 
 func skipThrottling(int) error { return nil }
 
+// newThrottle returns a function for one goroutine, which never waits if bytesPerSecond is 0.
+func newThrottle(ctx context.Context, bytesPerSecond uint64) throttleFunc {
+	if bytesPerSecond == 0 {
+		return skipThrottling
+	}
+	limiter, unchargedBytes := rate.NewLimiter(rate.Limit(bytesPerSecond), scrubStepBytes), 0
+	return func(byteCount int) (err error) {
+		for unchargedBytes += byteCount; unchargedBytes >= scrubStepBytes && err == nil; unchargedBytes -= scrubStepBytes {
+			err = limiter.WaitN(ctx, scrubStepBytes)
+		}
+		return err
+	}
+}
+
 // verifiable is one kind of stored data, as the scrubber sees it.
 type verifiable interface {
 	countRanges() uint64
@@ -41,13 +56,10 @@ type scrubber struct {
 
 // scrubRepeatedly verifies all stored data, again and again, until the store stops.
 func (s *scrubber) scrubRepeatedly() {
-	limiter, unchargedBytes := rate.NewLimiter(scrubBytesPerSecond, scrubStepBytes), 0
-	throttle := func(byteCount int) (err error) {
+	pace := newThrottle(s.ctx, scrubBytesPerSecond)
+	throttle := func(byteCount int) error {
 		s.metrics.scrubbedBytes.Add(float64(byteCount))
-		for unchargedBytes += byteCount; unchargedBytes >= scrubStepBytes && err == nil; unchargedBytes -= scrubStepBytes {
-			err = limiter.WaitN(s.ctx, scrubStepBytes)
-		}
-		return err
+		return pace(byteCount)
 	}
 	for s.ctx.Err() == nil {
 		_ = s.retryUntilDone("finish scrubbing", func() error { return s.scrubRanges(throttle) })

@@ -40,6 +40,8 @@ type reachRule struct {
 	usesArchive, usesPeers bool
 	permitCount            int
 	waitsForPermit         bool
+	// prefetches is true for readers that mostly need the following chunks too.
+	prefetches bool
 	// peerDelay is how long the archive may be silent before the peers are asked too.
 	peerDelay time.Duration
 }
@@ -49,9 +51,9 @@ var reachRules = [reachCount]reachRule{
 	ReachHolders:    {usesPeers: true, permitCount: 64, waitsForPermit: true},
 	ReachOwnArchive: {usesArchive: true, permitCount: 64, waitsForPermit: true},
 	ReachIntake:     {usesArchive: true, usesPeers: true, permitCount: 64, waitsForPermit: true, peerDelay: 200 * time.Millisecond},
-	ReachPublic:     {usesArchive: true, usesPeers: true, permitCount: 16, peerDelay: 200 * time.Millisecond},
+	ReachPublic:     {usesArchive: true, usesPeers: true, prefetches: true, permitCount: 16, peerDelay: 200 * time.Millisecond},
 	// A response has up to 4 MiB, which should not load the links of the peers as well.
-	ReachBackground: {usesArchive: true, usesPeers: true, permitCount: 16, waitsForPermit: true, peerDelay: 5 * time.Second},
+	ReachBackground: {usesArchive: true, usesPeers: true, prefetches: true, permitCount: 16, waitsForPermit: true, peerDelay: 5 * time.Second},
 }
 
 func newPermitPools() (pools [reachCount]chan struct{}) {
@@ -81,7 +83,13 @@ func (e *environment) fetchRecords(ctx context.Context, reach Reach, requested R
 			return records, nil
 		}
 	}
-	sources := e.listRemoteSources(reach)
+	sources, hedgeDelay := e.listRemoteSources(reach), reachRules[reach].peerDelay
+	if requested.Table == tableIDLists {
+		sources = []Source{e.archive}
+	}
+	if e.archive != nil && e.archive.isUnreachable.Load() {
+		hedgeDelay = 0
+	}
 	if len(sources) == 0 {
 		return nil, &fetchError{requested, errors.New("it is not on this party's disk")}
 	}
@@ -93,7 +101,7 @@ func (e *environment) fetchRecords(ctx context.Context, reach Reach, requested R
 	}
 	defer func() { <-e.permits[reach] }()
 	requested.IsLocalOnly = reach == ReachHolders
-	records, err := raceSources(ctx, sources, reachRules[reach].peerDelay, requested, verify)
+	records, err := raceSources(ctx, sources, hedgeDelay, requested, verify)
 	if err != nil {
 		return nil, &fetchError{requested, err}
 	}
@@ -206,6 +214,8 @@ func (id TableID) String() string {
 		return "the pages"
 	case TableAttachments:
 		return "the attachments"
+	case tableIDLists:
+		return "the ID lists"
 	default:
 		return fmt.Sprintf("log level %d", uint32(id))
 	}

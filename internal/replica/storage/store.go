@@ -55,7 +55,9 @@ type Store struct {
 	repairer  *repairer
 	scrubber  *scrubber
 	inventory *inventory
-	lock      io.Closer
+	// archiver is nil without an archive.
+	archiver *archiver
+	lock     io.Closer
 	// checkpointMutex serializes SaveCheckpoint, whose calls share one temporary file.
 	checkpointMutex sync.Mutex
 
@@ -133,7 +135,8 @@ func (s *Store) GetStatus() status.Storage {
 	hasAllRecords, _ := s.inventory.advanceInventory()
 	result := s.GetCounters()
 	begin, end := s.getMissingBlocks()
-	result.IsComplete = hasAllRecords && result.DamagedRangeCount == 0 && (begin == end || end-1 <= s.progress.current.Load().PeerArchivedHeight)
+	_, isArchiveReliable := s.getArchiveState()
+	result.IsComplete = hasAllRecords && isArchiveReliable && result.DamagedRangeCount == 0 && (begin == end || end-1 <= s.progress.current.Load().PeerArchivedHeight)
 	return result
 }
 
@@ -142,7 +145,9 @@ func (s *Store) GetCounters() status.Storage {
 	var fileSystem unix.Statfs_t
 	_ = unix.Statfs(s.directory, &fileSystem) // A failure reads as a full disk.
 	begin, end := s.getMissingBlocks()
+	archiveState, _ := s.getArchiveState()
 	return status.Storage{
+		Archive: archiveState, ArchivedEntryCount: s.GetLeavingSize(),
 		MissingBlockCount: end - begin, ArchivedHeight: s.getArchivedHeight(), DamagedRangeCount: s.repairer.damage.countRanges(),
 		IndexedEntryCount: s.ids.GetEnd(), IsJoiner: s.getLiveIndex() != s.ids,
 		FreeBytes: fileSystem.Bavail * uint64(fileSystem.Bsize), CapacityBytes: fileSystem.Blocks * uint64(fileSystem.Bsize),

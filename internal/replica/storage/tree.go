@@ -81,7 +81,7 @@ func countRecords(size uint64, level int) uint64 { return size >> (fanOutBits * 
 // countEdgeChildren returns the number of children of a level's incomplete record.
 func countEdgeChildren(size uint64, level int) uint64 { return countRecords(size, level-1) % fanOut }
 
-func openTree(directory string, cacheSlots int, edge *treeEdge) (*tree, error) {
+func openTree(directory string, segmentSize uint64, cacheSlots int, edge *treeEdge) (*tree, error) {
 	t := &tree{recentChunks: make(slotCache[chunk], cacheSlots), oldChunks: make(slotCache[chunk], cacheSlots/oldChunkDivisor+1)}
 	head := &treeHead{tree: t, size: edge.size}
 	t.queuedSize.Store(edge.size)
@@ -95,7 +95,7 @@ func openTree(directory string, cacheSlots int, edge *treeEdge) (*tree, error) {
 		return nil, err
 	}
 	for level := range levelCount {
-		t.tables[level] = durable.NewTable(filepath.Join(directory, fmt.Sprintf("level-%d", level)), logFormat, SegmentSize)
+		t.tables[level] = durable.NewTable(filepath.Join(directory, fmt.Sprintf("level-%d", level)), logFormat, segmentSize)
 		if err := t.tables[level].SyncExisting(countRecords(edge.size, level)); err != nil {
 			return nil, err
 		}

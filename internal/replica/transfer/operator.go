@@ -11,11 +11,12 @@ import (
 	"github.com/purlane/custody/internal/replica/storage"
 )
 
-// ReadOpening returns the record that query names.
-func ReadOpening(store *storage.Store, query *wire.OpeningQuery) (index uint64, record storage.Record, err error) {
+// ReadOpening returns the record that query names, from any source of the store.
+func ReadOpening(ctx context.Context, store *storage.Store, query *wire.OpeningQuery) (index uint64, record storage.Record, err error) {
+	reader := store.NewReader(ctx, storage.ReachIntake)
 	index, found := query.GetIndex(), true
 	if query.GetRequestId() != "" {
-		if index, found, err = store.FindRequest([]byte(query.RequestId)); err != nil {
+		if index, found, err = reader.FindRequest([]byte(query.RequestId)); err != nil {
 			return 0, record, err
 		}
 	}
@@ -25,7 +26,7 @@ func ReadOpening(store *storage.Store, query *wire.OpeningQuery) (index uint64, 
 	if size := store.GetSize(); index >= size {
 		return 0, record, fmt.Errorf("index is %d, but the store has %d entries", index, size)
 	}
-	records, err := store.ReadRecords([]uint64{index})
+	records, err := reader.ReadRecords([]uint64{index})
 	if err != nil {
 		return 0, record, err
 	}
@@ -35,10 +36,7 @@ func ReadOpening(store *storage.Store, query *wire.OpeningQuery) (index uint64, 
 // ServeOperator answers the requests of a client that has the replica's own key.
 func ServeOperator(conn *transport.Conn, store *storage.Store) {
 	for request := new(wire.StoreRequest); conn.Receive(request) == nil; {
-		if block := request.GetRecords(); block != nil {
-			store.CheckBlock(block.First)
-			conn.Send(new(wire.StoreResponse))
-		} else if index, record, err := ReadOpening(store, request.GetOpening()); err != nil {
+		if index, record, err := ReadOpening(conn.Context(), store, request.GetOpening()); err != nil {
 			conn.Send(&wire.StoreResponse{Error: err.Error()})
 		} else {
 			conn.Send(&wire.StoreResponse{Index: index, Records: EncodeRecords([][]byte{record.Entry, record.Attachment})})
@@ -60,12 +58,6 @@ func callOwnReplica(ctx context.Context, replica *config.Replica, request *wire.
 	conn.Send(request)
 	response := new(wire.StoreResponse)
 	return response, conn.Receive(response)
-}
-
-// RequestRepair makes the running replica verify the block at height.
-func RequestRepair(ctx context.Context, replica *config.Replica, height uint64) error {
-	_, err := callOwnReplica(ctx, replica, &wire.StoreRequest{Body: &wire.StoreRequest_Records{Records: &wire.RecordRange{Table: uint32(storage.TableBlocks), First: height, Count: 1}}})
-	return err
 }
 
 // FetchOpening is ReadOpening in the running replica.

@@ -154,6 +154,11 @@ func (l *Log) ReadRecords(indexes []uint64) ([]storage.Record, error) {
 // HoldEntries implements relay.Store. Every entry is in memory.
 func (*Log) HoldEntries(context.Context, []uint64, uint64, storage.Reach) error { return nil }
 
+// FetchOpenings implements relay.Store, for a party without an archive or peers.
+func (*Log) FetchOpenings(_ context.Context, indexes []uint64) [][]byte {
+	return make([][]byte, len(indexes))
+}
+
 // ReadSaltedEntries implements relay.Store.
 func (l *Log) ReadSaltedEntries(indexes []uint64) ([]storage.SaltedEntry, error) {
 	records, err := l.ReadRecords(indexes)

@@ -1,0 +1,61 @@
+// Package bucket stores named objects in a directory or an S3 bucket. It has no
+// operation that deletes one, so a bucket may have an object lock and versioning.
+package bucket
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// Bucket is safe for concurrent use. A name is a relative path with slashes. Each call ends
+// soon after its context, and has a timeout that grows with its size.
+type Bucket interface {
+	// PutObject durably creates or replaces an object. A failure leaves the old or the new content.
+	PutObject(ctx context.Context, name string, content *io.SectionReader) error
+	// ReadObject returns length bytes from offset, or fewer if the object ends. It bypasses this
+	// machine's caches. The error for an absent object matches fs.ErrNotExist.
+	ReadObject(ctx context.Context, name string, offset, length int64) ([]byte, error)
+	// ListObjects calls visit with the name of each object. The calls are serial, and end before it returns.
+	ListObjects(ctx context.Context, visit func(name string)) error
+}
+
+const (
+	requestTimeout = 30 * time.Second
+	// minBytesPerSecond is the lowest rate at which a transfer does not time out.
+	minBytesPerSecond = 256 << 10
+	// listTimeout allows a second for each page of the million objects of ten years.
+	listTimeout = 20 * time.Minute
+)
+
+func withTransferTimeout(ctx context.Context, byteCount int64) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, requestTimeout+time.Duration(byteCount/minBytesPerSecond)*time.Second)
+}
+
+// paceStepBytes is the most that an upload sends without waiting for its limiter.
+const paceStepBytes = 64 << 10
+
+// newUploadLimiter takes 0 for no limit.
+func newUploadLimiter(bytesPerSecond uint64) *rate.Limiter {
+	if bytesPerSecond == 0 {
+		return rate.NewLimiter(rate.Inf, 0)
+	}
+	return rate.NewLimiter(rate.Limit(bytesPerSecond), paceStepBytes)
+}
+
+// pacedReader keeps an upload from filling a link that signing needs too. It fails once ctx has ended.
+type pacedReader struct {
+	io.ReadCloser
+	ctx     context.Context
+	limiter *rate.Limiter
+}
+
+func (r pacedReader) Read(buffer []byte) (int, error) {
+	count, err := r.ReadCloser.Read(buffer[:min(len(buffer), paceStepBytes)])
+	if waitErr := r.limiter.WaitN(r.ctx, count); waitErr != nil {
+		return 0, waitErr
+	}
+	return count, err
+}

@@ -1,0 +1,138 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/purlane/custody/internal/platform/durable"
+)
+
+const (
+	// maxBlockedCalls bounds the threads that a hung file system can take.
+	maxBlockedCalls = 128
+	// abandonDelay is how long a cancelled call waits for its system call.
+	abandonDelay = time.Second
+)
+
+type directory struct {
+	path    string
+	permits chan struct{}
+	uploads *rate.Limiter
+}
+
+// NewDirectory returns the bucket whose objects are the files below path. uploadBytesPerSecond is 0 for no limit.
+func NewDirectory(path string, uploadBytesPerSecond uint64) Bucket {
+	return &directory{path, make(chan struct{}, maxBlockedCalls), newUploadLimiter(uploadBytesPerSecond)}
+}
+
+// runCall abandons call if it outlasts ctx, because no system call on a network file system can be
+// cancelled. The caller may use what call has written only after a result of nil.
+func (d *directory) runCall(ctx context.Context, call func() error) error {
+	select {
+	case d.permits <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	result := make(chan error, 1)
+	go func() {
+		result <- call()
+		<-d.permits
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case <-result:
+	case <-time.After(abandonDelay):
+	}
+	return ctx.Err()
+}
+
+func (d *directory) PutObject(ctx context.Context, name string, content *io.SectionReader) error {
+	ctx, cancel := withTransferTimeout(ctx, content.Size())
+	defer cancel()
+	return d.runCall(ctx, func() error {
+		return writeFile(filepath.Join(d.path, name), pacedReader{io.NopCloser(content), ctx, d.uploads}, content.Size())
+	})
+}
+
+func writeFile(path string, content io.Reader, size int64) error {
+	if err := durable.CreateDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	file, err := durable.NewReplacement(path)
+	if err != nil {
+		return err
+	}
+	defer file.Discard()
+	if _, err := io.CopyN(file, content, size); err != nil {
+		return err
+	}
+	return file.Commit()
+}
+
+func (d *directory) ReadObject(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	ctx, cancel := withTransferTimeout(ctx, length)
+	defer cancel()
+	var data []byte
+	err := d.runCall(ctx, func() (err error) {
+		data, err = readFile(filepath.Join(d.path, name), offset, length)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return data, nil
+}
+
+func readFile(path string, offset, length int64) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err := errors.Join(err, durable.DropCache(file, 0), durable.DisableReadahead(file)); err != nil {
+		return nil, err
+	}
+	data := make([]byte, max(min(length, info.Size()-offset), 0))
+	_, err = file.ReadAt(data, offset)
+	return data, err
+}
+
+func (d *directory) ListObjects(ctx context.Context, visit func(name string)) error {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	return d.listDirectory(ctx, "", visit)
+}
+
+func (d *directory) listDirectory(ctx context.Context, prefix string, visit func(name string)) error {
+	var files []fs.DirEntry
+	err := d.runCall(ctx, func() (err error) {
+		files, err = os.ReadDir(filepath.Join(d.path, prefix))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for _, file := range files {
+		if !file.IsDir() {
+			visit(prefix + file.Name())
+			continue
+		}
+		// The root of a file system has lost+found, which only root can read.
+		if err := d.listDirectory(ctx, prefix+file.Name()+"/", visit); err != nil && !errors.Is(err, fs.ErrPermission) {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,119 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"golang.org/x/time/rate"
+)
+
+// maxIdleConnections keeps a connection for each permit of the store's remote reads.
+const maxIdleConnections = 128
+
+// S3Location is a prefix in an S3 bucket, with static credentials.
+type S3Location struct {
+	Endpoint *url.URL
+	// Region is never empty, so that the client does not ask the endpoint for it.
+	Region, Bucket string
+	// Prefix is empty or ends with a slash.
+	Prefix                       string
+	AccessKeyID, SecretAccessKey string
+}
+
+type s3Bucket struct {
+	client         *minio.Core
+	bucket, prefix string
+}
+
+// NewS3 sends no request. It takes no credentials from the environment or from instance metadata.
+// uploadBytesPerSecond is 0 for no limit.
+func NewS3(location S3Location, uploadBytesPerSecond uint64) (Bucket, error) {
+	isSecure := location.Endpoint.Scheme == "https"
+	transport, err := minio.DefaultTransport(isSecure)
+	if err != nil {
+		return nil, err
+	}
+	transport.MaxIdleConnsPerHost = maxIdleConnections
+	client, err := minio.NewCore(location.Endpoint.Host, &minio.Options{
+		Creds:  credentials.NewStaticV4(location.AccessKeyID, location.SecretAccessKey, ""),
+		Secure: isSecure, Transport: pacedTransport{transport, newUploadLimiter(uploadBytesPerSecond)}, Region: location.Region, MaxRetries: 3,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("S3 endpoint %s: %w", location.Endpoint, err)
+	}
+	return &s3Bucket{client, location.Bucket, location.Prefix}, nil
+}
+
+// pacedTransport paces request bodies. The client buffers each part, so pacing its input would leave bursts.
+type pacedTransport struct {
+	transport *http.Transport
+	uploads   *rate.Limiter
+}
+
+func (t pacedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Body != nil && request.Body != http.NoBody {
+		request = request.Clone(request.Context())
+		request.Body = pacedReader{request.Body, request.Context(), t.uploads}
+	}
+	return t.transport.RoundTrip(request)
+}
+
+func (b *s3Bucket) PutObject(ctx context.Context, name string, content *io.SectionReader) error {
+	ctx, cancel := withTransferTimeout(ctx, content.Size())
+	defer cancel()
+	// A bucket with an object lock requires Content-MD5.
+	_, err := b.client.Client.PutObject(ctx, b.bucket, b.prefix+name, content, content.Size(), minio.PutObjectOptions{SendContentMd5: true})
+	return b.describeError("write", name, err)
+}
+
+func (b *s3Bucket) ReadObject(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if length == 0 {
+		return nil, nil
+	}
+	ctx, cancel := withTransferTimeout(ctx, length)
+	defer cancel()
+	var options minio.GetObjectOptions
+	if err := options.SetRange(offset, offset+length-1); err != nil {
+		return nil, err
+	}
+	body, _, _, err := b.client.GetObject(ctx, b.bucket, b.prefix+name, options)
+	if minio.ToErrorResponse(err).Code == minio.InvalidRange {
+		return nil, nil
+	} else if err != nil {
+		return nil, b.describeError("read", name, err)
+	}
+	defer body.Close()
+	data, err := io.ReadAll(io.LimitReader(body, length))
+	return data, b.describeError("read", name, err)
+}
+
+func (b *s3Bucket) ListObjects(ctx context.Context, visit func(name string)) error {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	for object := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: b.prefix, Recursive: true}) {
+		if object.Err != nil {
+			return b.describeError("list", "", object.Err)
+		}
+		visit(strings.TrimPrefix(object.Key, b.prefix))
+	}
+	// The iterator ends without an error if it is cancelled between two pages.
+	return b.describeError("list", "", ctx.Err())
+}
+
+func (b *s3Bucket) describeError(operation, name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	if response, found := errors.AsType[minio.ErrorResponse](err); found && response.Code == minio.NoSuchKey {
+		err = fs.ErrNotExist
+	}
+	return fmt.Errorf("%s s3://%s/%s%s: %w", operation, b.bucket, b.prefix, name, err)
+}
