@@ -95,3 +95,50 @@ func TestSyncedSegmentStaysRemoved(t *testing.T) {
 		t.Errorf("the removed segment has record %q and error %v", record, err)
 	}
 }
+
+func TestForeignSegmentIsCorruptAndIsEmptiedByWrite(t *testing.T) {
+	own := TableIdentity{ClusterID: [32]byte{1}, Table: 1}
+	writeSegment := func(identity TableIdentity, firstSegment uint64) *Table {
+		table := newTestTable(t)
+		table.IdentifySegments(identity, firstSegment)
+		assert.RequireNoError(t, errors.Join(table.Put(segmentSize, []byte("first"), []byte("second")), table.Close()))
+		return table
+	}
+	for name, test := range map[string]struct {
+		written      *Table
+		firstSegment uint64
+	}{
+		"other cluster":   {writeSegment(TableIdentity{ClusterID: [32]byte{2}, Table: 1}, 1), 1},
+		"other table":     {writeSegment(TableIdentity{ClusterID: own.ClusterID, Table: 2}, 1), 1},
+		"earlier version": {writeSegment(own, 2), 1},
+		"later version":   {writeSegment(own, 1), 2},
+	} {
+		table := NewTable(test.written.directory, test.written.format, segmentSize)
+		table.IdentifySegments(own, test.firstSegment)
+		if _, err := table.Read(segmentSize); !errors.Is(err, ErrCorrupt) {
+			t.Errorf("%s: the error is %v, expected ErrCorrupt", name, err)
+		}
+		assert.RequireNoError(t, errors.Join(table.Repair(segmentSize, []byte("own")), table.Close()))
+		if isStored := assert.RequireValue(table.ReadOccupancy(1)); !isStored[0] || isStored[1] {
+			t.Errorf("%s: the first two slots are %v after a repair, expected only the first", name, isStored[:2])
+		}
+	}
+}
+
+func TestDamagedIdentityKeepsRecordsAndForeignRecordFailsChecksum(t *testing.T) {
+	tables := []*Table{newTestTable(t), newTestTable(t)}
+	for i, table := range tables {
+		table.IdentifySegments(TableIdentity{ClusterID: [32]byte{byte(i)}}, 0)
+		assert.RequireNoError(t, table.Put(0, []byte("record")))
+	}
+	own, path := assert.RequireValue(os.ReadFile(tables[0].GetSegmentPath(0))), tables[0].GetSegmentPath(0)
+	own[HeaderSize+3] ^= 1
+	assert.RequireNoError(t, errors.Join(os.WriteFile(path, own, FileMode), tables[0].RestoreSegment(0)))
+	assert.RequireValue(tables[0].Read(0))
+
+	foreign := assert.RequireValue(os.ReadFile(tables[1].GetSegmentPath(0)))
+	copy(foreign, tables[0].encodeHeader(0))
+	assert.RequireNoError(t, os.WriteFile(path, foreign, FileMode))
+	_, err := tables[0].Read(0)
+	assert.CheckErrorText(t, err, "fails its checksum")
+}

@@ -50,7 +50,7 @@ func getArchiveLimits() limits {
 func newAgedChain(seed, rulesVersion byte, requestBlockCount int) *testChain {
 	chain := &testChain{blocks: make([]testBlock, 1), reference: testonly.New(rfc6962.DefaultHasher)}
 	for height := uint64(1); height <= agedHeight; height++ {
-		block := &protocol.Block{Version: protocol.BlockVersion2, Height: height, View: height + uint64(seed), TimestampMS: height * 60_000}
+		block := &protocol.Block{Version: rulesVersion, Height: height, View: height + uint64(seed), TimestampMS: height * 60_000}
 		if height > 1 {
 			block.Parent = chain.blocks[height-1].block.Block.ComputeDigest()
 		}

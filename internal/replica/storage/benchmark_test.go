@@ -148,24 +148,39 @@ func BenchmarkRequestPath(b *testing.B) {
 	assert.RequireNoError(b, store.Close())
 }
 
-// BenchmarkManySegments times a start and a status, with segments of two blocks. The inventory has verified all of them.
+// BenchmarkManySegments times a start, the wait until the store is complete, and a status, with segments of
+// two blocks. An earlier process has saved the inventory.
 func BenchmarkManySegments(b *testing.B) {
 	for _, segmentCount := range []uint64{1000, 10_000, 100_000} {
 		b.Run(fmt.Sprint(segmentCount), func(b *testing.B) {
 			sizes := getDefaultLimits()
 			sizes.chainSegmentSize = 2
-			directory, start := buildStoreOfSegments(b, sizes, segmentCount), time.Now()
-			store := openTestStoreWithLimits(b, directory, nil, sizes)
-			startTime := time.Since(start)
+			directory := buildStoreOfSegments(b, sizes, segmentCount)
+			store := openTestStoreWithLimits(b, directory, absentPeers{}, sizes)
+			store.inventory.mutex.Lock()
+			store.inventory.loadInventory()
 			for number := range segmentCount {
-				segment := segmentID{TableBlocks, number}
-				store.inventory.verified[segment] = store.inventory.statSegment(segment)
+				store.inventory.verified[segmentID{TableBlocks, number}] = readFileStamp(store.blocks.table.GetSegmentPath(number))
 			}
+			store.inventory.hasUnsavedSegments = true
+			store.inventory.mutex.Unlock()
+			assert.RequireNoError(b, store.Close())
+
+			start := time.Now()
+			store = openTestStoreWithLimits(b, directory, absentPeers{}, sizes)
+			startTime := time.Since(start)
+			for !store.GetStatus().IsComplete {
+				time.Sleep(inventoryStepInterval)
+			}
+			completeTime := time.Since(start)
 			for b.Loop() {
+				store.inventory.mutex.Lock()
 				store.inventory.nextStepTime = time.Time{}
+				store.inventory.mutex.Unlock()
 				store.GetStatus()
 			}
 			b.ReportMetric(startTime.Seconds()*1000, "start-ms")
+			b.ReportMetric(completeTime.Seconds(), "complete-s")
 		})
 	}
 }

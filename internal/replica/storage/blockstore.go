@@ -26,7 +26,10 @@ func readBlockHeader(reader recordReader, height uint64) (protocol.FinalizedBloc
 
 // blockStore holds the finalized chain, with one record for each height.
 type blockStore struct {
-	table *durable.Table
+	table     *durable.Table
+	clusterID protocol.Digest
+	// isVersion5 is true from the first block of that version on. Like buffer, it belongs to appendBlock.
+	isVersion5 bool
 	// last is the highest block. It authenticates the others through the parent
 	// digests. After a snapshot sync the table may lack it.
 	last   atomic.Pointer[protocol.FinalizedBlock]
@@ -42,9 +45,10 @@ func newChainTable(directory string, segmentSize uint64) *durable.Table {
 }
 
 // openBlockStore finds the end of the chain: the last of the intact blocks that
-// extend snapshotBlock. A block that does not is left over from a replaced history.
-func openBlockStore(table *durable.Table, cacheBytes int, snapshotBlock *protocol.Block) (*blockStore, error) {
-	s := &blockStore{table: table}
+// extend the opened snapshot. A block that does not is left over from a replaced history.
+func openBlockStore(table *durable.Table, cacheBytes int, clusterID protocol.Digest, opened *snapshot) (*blockStore, error) {
+	s, snapshotBlock := &blockStore{table: table, clusterID: clusterID, isVersion5: opened.version5Height != 0}, opened.block
+	identifySegments(table, clusterID, TableBlocks, opened.version5Height, s.isVersion5)
 	s.recent.byteLimit = cacheBytes
 	s.last.Store(&protocol.FinalizedBlock{Block: snapshotBlock})
 	if err := s.table.SyncExisting(snapshotBlock.Height); err != nil {
@@ -56,6 +60,7 @@ func openBlockStore(table *durable.Table, cacheBytes int, snapshotBlock *protoco
 		switch header, err := readBlockHeader(cursor, height); {
 		case err == nil && isSameOrChild(header.Block, s.last.Load().Block):
 			s.last.Store(&header)
+			s.observeVersion(header.Block)
 		case err != nil && !errors.Is(err, ErrCorrupt):
 			return nil, err
 		case height > snapshotBlock.Height:
@@ -88,6 +93,7 @@ func (s *blockStore) appendBlock(header protocol.FinalizedBlock, frames [][]byte
 	if err := s.table.Put(header.Block.Height, record); err != nil {
 		return err
 	}
+	s.observeVersion(header.Block)
 	s.recent.addBlock(block)
 	s.last.Store(&header)
 	return nil

@@ -86,6 +86,7 @@ func (s *Store) appendEntries(height uint64, envelopePosition int, entries []Ent
 		} else if startsCanonicalKeys(entry.Data) {
 			s.version5Height.CompareAndSwap(0, height)
 			s.canonicalKeysBegin.CompareAndSwap(0, index+1)
+			s.identifyLogSegments(s.canonicalKeysBegin.Load())
 		}
 	}
 	for i, fingerprint := range live.ComputeFingerprints(len(s.pairs), func(input []byte, i int) []byte {

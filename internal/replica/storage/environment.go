@@ -11,11 +11,13 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/platform/wait"
+	"github.com/purlane/custody/internal/protocol"
 )
 
 // environment is what all components of one store share: its lifetime, its peers and its first failure.
 type environment struct {
 	directory string
+	clusterID protocol.Digest
 	limits    limits
 	logger    *slog.Logger
 	metrics   storeMetrics

@@ -86,3 +86,8 @@ func FuzzParseObjectName(f *testing.F) {
 		}
 	})
 }
+
+func FuzzParseInventory(f *testing.F) {
+	f.Add(make([]byte, 200))
+	f.Fuzz(func(_ *testing.T, data []byte) { parseInventory(data, Owner{}) })
+}

@@ -3,8 +3,6 @@ package storage
 import (
 	"cmp"
 	"errors"
-	"io/fs"
-	"os"
 	"sync"
 	"time"
 
@@ -43,8 +41,10 @@ type inventory struct {
 	snapshots *snapshotSet
 
 	mutex sync.Mutex // guards the fields below
-	// verified describes each segment's file at the time when it held all its records.
-	verified map[segmentID]fs.FileInfo
+	// verified describes each segment's file at the time when it held all its records. It is nil before the first step.
+	verified map[segmentID]fileStamp
+	// hasUnsavedSegments is true if a full segment has been verified since the last saveInventory.
+	hasUnsavedSegments bool
 	// verifiedBlock is the last block that was compared with its stored record.
 	verifiedBlock *protocol.Block
 	// pass is the running or else the last pass.
@@ -70,11 +70,16 @@ type inventoryPass struct {
 
 func (v *inventory) advanceInventoryRepeatedly() {
 	v.waitForCatalog()
+	saves := rate.Sometimes{Interval: inventorySaveInterval}
 	for delay := time.Duration(0); wait.SleepFor(v.ctx, delay) == nil; {
 		delay = inventoryPassInterval
 		if _, isRunning := v.advanceInventory(); isRunning {
 			delay = inventoryStepInterval
 		}
+		saves.Do(func() { _ = v.saveInventory() }) // A failure has stopped the store.
+	}
+	if v.Err() == nil {
+		_ = v.saveInventory()
 	}
 }
 
@@ -99,6 +104,9 @@ func (v *inventory) advanceInventory() (hasAllRecords, isRunning bool) {
 
 // runInventoryStep starts a pass unless one is running, and continues it.
 func (v *inventory) runInventoryStep() {
+	if v.verified == nil {
+		v.loadInventory()
+	}
 	v.stepTime = time.Now()
 	if !v.pass.isRunning {
 		err := v.logInventoryFailure(errors.Join(v.snapshots.checkNewestSnapshot(), v.checkChainEnd()))
@@ -120,18 +128,21 @@ func (v *inventory) examineSegments(pass *inventoryPass) {
 			pass.isRunning = false
 			return
 		}
-		if file := v.statSegment(segment); !durable.IsUnchanged(v.verified[segment], file) {
+		if stamp := readFileStamp(v.getTable(segment.table).GetSegmentPath(segment.number)); stamp == (fileStamp{}) || stamp != v.verified[segment] {
 			// Under load the last segments change between any two passes, which must still end in one step.
-			if segment.number != v.countTableRecords(segment.table)/v.getTable(segment.table).GetSegmentSize() {
+			isFull := v.isSegmentFull(segment)
+			if isFull {
 				readCount++
 			}
 			if pass.hasBacklog = readCount > segmentsPerInventoryStep; pass.hasBacklog {
 				return
 			}
 			if v.logInventoryFailure(v.checkSegment(segment)) != nil {
-				file, pass.hasFailed = nil, true
+				delete(v.verified, segment)
+				pass.hasFailed = true
+			} else {
+				v.verified[segment], v.hasUnsavedSegments = stamp, v.hasUnsavedSegments || isFull
 			}
-			v.verified[segment] = file
 		}
 		pass.next = segmentID{segment.table, segment.number + 1}
 	}
@@ -169,10 +180,8 @@ func (v *inventory) countTableRecords(id TableID) uint64 {
 	}
 }
 
-// statSegment returns nil after any failure.
-func (v *inventory) statSegment(segment segmentID) fs.FileInfo {
-	file, _ := os.Stat(v.getTable(segment.table).GetSegmentPath(segment.number))
-	return file
+func (v *inventory) isSegmentFull(segment segmentID) bool {
+	return segment.number < v.countTableRecords(segment.table)/v.getTable(segment.table).GetSegmentSize()
 }
 
 // findSegmentFrom returns the first segment from first on that must hold a record.

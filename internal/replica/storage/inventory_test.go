@@ -16,8 +16,10 @@ import (
 )
 
 // skipScrubPass makes the next pass of the scrubber start after all data.
-func skipScrubPass(t *testing.T, directory string) {
-	store := openTestStore(t, directory)
+func skipScrubPass(t *testing.T, directory string) { skipScrubPassWithLimits(t, directory, testLimits) }
+
+func skipScrubPassWithLimits(t *testing.T, directory string, sizes limits) {
+	store := openTestStoreWithLimits(t, directory, nil, sizes)
 	assert.RequireNoError(t, store.progress.saveProgress(func(p *progress) { p.ScrubbedRanges = [...]uint64{1 << 40, 1 << 40, 1 << 40} }))
 	assert.RequireNoError(t, store.Close())
 }
@@ -291,7 +293,7 @@ func TestUnreadableSegmentIsLogged(t *testing.T) {
 	directory := newTestChain(1, 12).buildStore(t, 12)
 	var output strings.Builder
 	store := assert.RequireValue(openOffline(directory, Options{Logger: slog.New(slog.NewTextHandler(&output, nil))}, testLimits))
-	path, laterFormat := getSegmentPath(directory, "attachments", 0), durable.Format{Magic: attachmentsFormat.Magic, Version: 2}
+	path, laterFormat := getSegmentPath(directory, "attachments", 0), durable.Format{Magic: attachmentsFormat.Magic, Version: 3}
 	editFile(t, path, func([]byte) []byte { return laterFormat.EncodeHeader(0) })
 	requireIncomplete(t, store)
 	assert.RequireNoError(t, store.Close())
@@ -312,4 +314,29 @@ func TestForeignSegmentBelowGapIsNotVerified(t *testing.T) {
 	assert.CheckErrorText(t, store.inventory.checkChainSegment(0), "00000001.segment")
 	assert.RequireNoError(t, errors.Join(table.Put(segmentEnd, child), table.Close()))
 	assert.CheckErrorText(t, store.inventory.checkChainSegment(0), "block 4095 is not the parent")
+}
+
+func TestRestartReadsOnlyChangedSegments(t *testing.T) {
+	t.Parallel()
+	const segmentCount = 3 * segmentsPerInventoryStep
+	sizes := testLimits
+	sizes.chainSegmentSize = 16
+	directory := buildStoreOfSegments(t, sizes, segmentCount)
+	skipScrubPassWithLimits(t, directory, sizes)
+	store := openTestStoreWithLimits(t, directory, absentPeers{}, sizes)
+	waitForCompleteness(t, store, true)
+	assert.RequireNoError(t, store.Close())
+	// One step reads too few segments, so only the saved inventory makes the first status complete.
+	isCompleteAtOnce := func(directory string) bool {
+		store := openTestStoreWithLimits(t, directory, nil, sizes)
+		defer store.Close()
+		return store.GetStatus().IsComplete
+	}
+	if !isCompleteAtOnce(directory) || isCompleteAtOnce(copyDirectory(t, directory)) {
+		t.Fatal("the saved inventory does not count for the same files, or counts for copies")
+	}
+	assert.RequireNoError(t, os.Truncate(getSegmentPath(directory, chainDirectory, 5), 300))
+	if isCompleteAtOnce(directory) {
+		t.Fatal("the saved inventory hides a truncated segment")
+	}
 }

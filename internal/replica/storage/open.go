@@ -112,6 +112,7 @@ func openWithLimits(ctx context.Context, directory string, options Options, size
 	shared := &environment{directory: directory, limits: sizes, logger: options.Logger, peers: options.Peers, permits: newPermitPools(), failed: make(chan struct{})}
 	shared.ctx, shared.cancel = context.WithCancel(ctx)
 	shared.catalogChecked, shared.archiveMetrics = make(chan struct{}), newArchiveMetrics(options.Metrics)
+	shared.clusterID = findClusterID(directory, options.Owner)
 	s := newStore(shared, lock)
 	if options.Archive != nil {
 		s.archive = newArchiveSource(shared, *options.Archive)
@@ -142,7 +143,7 @@ func (s *Store) openFiles(owner Owner, isForeignState func(state []byte) bool) (
 	s.openedSize = s.openedSnapshot.edge.size
 	s.canonicalKeysBegin.Store(s.openedSnapshot.canonicalKeysBegin)
 	s.version5Height.Store(s.openedSnapshot.version5Height)
-	if s.blocks, err = openBlockStore(newChainTable(s.directory, s.limits.chainSegmentSize), s.limits.blockCacheBytes, s.openedSnapshot.block); err != nil {
+	if s.blocks, err = openBlockStore(newChainTable(s.directory, s.limits.chainSegmentSize), s.limits.blockCacheBytes, s.clusterID, s.openedSnapshot); err != nil {
 		return err
 	}
 	s.inventory.verifiedBlock = s.openedSnapshot.block
@@ -154,6 +155,7 @@ func (s *Store) openFiles(owner Owner, isForeignState func(state []byte) bool) (
 	// An envelope that an earlier process has acknowledged can follow the last stored block.
 	s.heldChunks = newHeldChunks(s.directory, s.limits.held, s.GetTimestampMS()+uint64(maxPinDuration.Milliseconds()))
 	s.held = s.heldChunks
+	s.identifyLogSegments(s.openedSnapshot.canonicalKeysBegin)
 	s.openRetentionTables()
 	s.prefetched = make(slotCache[[]byte], s.limits.cacheSlots/oldChunkDivisor+fanOut)
 	if err := s.openProgress(owner); err != nil {

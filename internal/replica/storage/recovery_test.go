@@ -174,12 +174,12 @@ func TestNewerFormatIsRefusedAndKept(t *testing.T) {
 	path := getSegmentPath(directory, "chain", 0)
 	var expected []byte
 	editFile(t, path, func(data []byte) []byte {
-		copy(data, durable.Format{Magic: chainFormat.Magic, Version: 2}.EncodeHeader(0))
+		copy(data, durable.Format{Magic: chainFormat.Magic, Version: 3}.EncodeHeader(0))
 		expected = data
 		return data
 	})
-	if _, err := openWithLimits(t.Context(), directory, Options{Owner: testOwner, Logger: slog.New(slog.DiscardHandler)}, testLimits); err == nil || !strings.Contains(err.Error(), "version 2") {
-		t.Fatalf("Open returned %v, expected an error that names version 2", err)
+	if _, err := openWithLimits(t.Context(), directory, Options{Owner: testOwner, Logger: slog.New(slog.DiscardHandler)}, testLimits); err == nil || !strings.Contains(err.Error(), "version 3") {
+		t.Fatalf("Open returned %v, expected an error that names version 3", err)
 	}
 	if data, err := os.ReadFile(path); err != nil || !bytes.Equal(data, expected) {
 		t.Fatalf("the segment changed, or has error %v", err)

@@ -8,7 +8,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"io/fs"
 	"math"
 	"sync"
 	"time"
@@ -92,7 +91,7 @@ func newStore(shared *environment, lock io.Closer) *Store {
 		},
 		inventory: &inventory{
 			environment: shared, repairer: repairs, chain: chain, log: log, index: index, snapshots: snapshots,
-			verified: map[segmentID]fs.FileInfo{}, warnings: rate.Sometimes{Interval: time.Minute},
+			warnings: rate.Sometimes{Interval: time.Minute},
 		},
 		lock: lock, pendingSnapshot: make(chan pendingSnapshot, 1),
 	}

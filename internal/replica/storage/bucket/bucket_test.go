@@ -1,0 +1,120 @@
+package bucket_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/platform/durable/durabletest"
+	"github.com/purlane/custody/internal/replica/storage/bucket"
+	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/s3server"
+)
+
+func putBytes(ctx context.Context, location bucket.Bucket, name string, content []byte) error {
+	return location.PutObject(ctx, name, io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))))
+}
+
+// checkContract writes an object of size bytes, and objectCount small ones.
+func checkContract(t *testing.T, location bucket.Bucket, size int64, objectCount int) {
+	ctx, content := t.Context(), make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	if _, err := location.ReadObject(ctx, "log/large", 0, 1); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("an absent object has error %v, expected fs.ErrNotExist", err)
+	}
+	assert.RequireNoError(t, errors.Join(putBytes(ctx, location, "log/large", []byte("replaced")), putBytes(ctx, location, "log/large", content)))
+	for _, span := range [][2]int64{{0, size}, {0, 2 * size}, {0, 1}, {7, 100}, {7, 0}, {size - 5, 100}, {size, 1}, {size + 9, 1}} {
+		data, err := location.ReadObject(ctx, "log/large", span[0], span[1])
+		if expected := content[min(span[0], size):min(span[0]+span[1], size)]; err != nil || !bytes.Equal(data, expected) {
+			t.Errorf("the range %v has %d bytes and error %v, expected the %d stored bytes", span, len(data), err, len(expected))
+		}
+	}
+
+	cancelled, cancel := context.WithCancel(ctx)
+	cancel()
+	if err := putBytes(cancelled, location, "log/large", []byte("cancelled")); err == nil {
+		t.Error("a cancelled upload has succeeded")
+	}
+	if data, err := location.ReadObject(ctx, "log/large", 0, 9); !bytes.Equal(data, content[:9]) {
+		t.Errorf("the object starts with %q after a cancelled upload, with error %v", data, err)
+	}
+	if err := location.ListObjects(cancelled, func(string) {}); err == nil {
+		t.Error("a cancelled listing has succeeded")
+	}
+
+	expected := []string{"log/large"}
+	for i := range objectCount {
+		expected = append(expected, fmt.Sprintf("small-%04d", i))
+		assert.RequireNoError(t, putBytes(ctx, location, expected[i+1], []byte{1}))
+	}
+	var names []string
+	assert.RequireNoError(t, location.ListObjects(ctx, func(name string) { names = append(names, name) }))
+	if slices.Sort(names); !slices.Equal(names, expected) {
+		t.Errorf("the listing has %d names from %q, expected %d", len(names), names[:min(len(names), 3)], len(expected))
+	}
+}
+
+func TestDirectory(t *testing.T) {
+	checkContract(t, bucket.NewDirectory(t.TempDir(), 0), 200_000, 3)
+}
+
+func TestDirectoryKeepsConfirmedObjectAfterPowerLoss(t *testing.T) {
+	disk := durabletest.NewDisk(t, 1)
+	location := bucket.NewDirectory(filepath.Join(disk.Directory, "archive"), 0)
+	assert.RequireNoError(t, putBytes(t.Context(), location, "log/level-0/object", []byte("content")))
+	disk.CutPower()
+	disk.Restart(durabletest.LoseAllWrites)
+	if data, err := location.ReadObject(t.Context(), "log/level-0/object", 0, 100); string(data) != "content" {
+		t.Errorf("the object has %q and error %v", data, err)
+	}
+}
+
+func TestUploadIsPaced(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := putBytes(ctx, bucket.NewDirectory(t.TempDir(), 1), "object", make([]byte, 1<<20)); err == nil {
+		t.Error("a megabyte was uploaded within its timeout at one byte a second")
+	}
+}
+
+func TestS3(t *testing.T) {
+	server := s3server.Start(t)
+	location := bucket.S3Location{
+		Endpoint: server.Endpoint, Region: s3server.Region, Bucket: s3server.Bucket, Prefix: "party-1/",
+		AccessKeyID: s3server.AccessKeyID, SecretAccessKey: s3server.SecretAccessKey,
+	}
+	openBucket := func(edit func(*bucket.S3Location)) bucket.Bucket {
+		edited := location
+		edit(&edited)
+		return assert.RequireValue(bucket.NewS3(edited, 1<<30))
+	}
+	assert.RequireNoError(t, putBytes(t.Context(), openBucket(func(l *bucket.S3Location) { l.Prefix = "party-10/" }), "other", []byte{1}))
+	own := openBucket(func(*bucket.S3Location) {})
+	// The large object has three parts, and the listing two pages.
+	checkContract(t, own, 40<<20, 1100)
+
+	// Neither is an absent object, which the archiver would try to repair.
+	for _, edit := range []func(*bucket.S3Location){
+		func(l *bucket.S3Location) { l.SecretAccessKey = "wrong" },
+		func(l *bucket.S3Location) { l.Bucket = "absent" },
+	} {
+		if _, err := openBucket(edit).ReadObject(t.Context(), "log/large", 0, 1); err == nil || errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("a wrong secret or bucket has error %v", err)
+		}
+	}
+
+	server.Pause(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	if _, err := own.ReadObject(ctx, "log/large", 0, 1); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("a read from a paused server has error %v, expected a timeout", err)
+	}
+}
