@@ -1,6 +1,7 @@
 package dkg
 
 import (
+	"maps"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -15,6 +16,22 @@ func (r *Registry) Marshal() []byte {
 		panic(err) // registryState holds only integers, strings and their containers.
 	}
 	return data
+}
+
+// Capture returns a function that returns the present result of Marshal. It may run on another goroutine
+// while r changes, because during a refresh the encoding has every key.
+func (r *Registry) Capture() func() []byte {
+	captured := &Registry{state: r.state}
+	state := &captured.state
+	state.Open, state.Queue, state.Incomplete = slices.Clone(state.Open), slices.Clone(state.Queue), maps.Clone(state.Incomplete)
+	for i, open := range state.Open {
+		state.Open[i] = new(*open)
+	}
+	if state.Refresh != nil {
+		// No element of its lists is ever replaced.
+		state.Refresh = new(*state.Refresh)
+	}
+	return captured.Marshal
 }
 
 // UnmarshalRegistry decodes the output of Marshal.

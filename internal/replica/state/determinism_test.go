@@ -127,7 +127,7 @@ func compareReplays(t *testing.T, history []recordedBlock, random *rand.Rand, de
 			}
 		}
 		_, expectedRoot := reference.store.GetTreeHead()
-		if _, root := follower.store.GetTreeHead(); root != expectedRoot || !follower.MarshalSnapshot().Equal(reference.MarshalSnapshot()) {
+		if _, root := follower.store.GetTreeHead(); root != expectedRoot || !follower.MarshalSnapshot().Equal(reference.MarshalSnapshotAfresh()) {
 			t.Fatalf("block %d: roots or snapshots differ", height+1)
 		}
 	}

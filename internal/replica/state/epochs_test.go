@@ -176,12 +176,7 @@ func TestRefreshSimulation(t *testing.T) {
 			if err := n.auditEpochs(func(uint64) bool { return false }); err != nil {
 				t.Error(err)
 			}
-			wiped := newNode(t)
-			for _, block := range n.history {
-				wiped.timestampMS = block.timestampMS
-				wiped.applyPrepared(wiped.prepareAll(block.envelopes)...)
-			}
-			if !wiped.MarshalSnapshot().Equal(n.MarshalSnapshot()) {
+			if !replayWithLateSnapshots(t, n.history).MarshalSnapshot().Equal(n.MarshalSnapshot()) {
 				t.Error("a replay of all blocks yields another state")
 			}
 		})

@@ -64,14 +64,14 @@ func (m *Machine) capturePagedSnapshot() func() *paged.Snapshot {
 	m.schedule.marshalFields(&root)
 	var sections [sectionCount]paged.Snapshot
 	sections[keyTableSection], sections[submitterTableSection] = m.ledger.CaptureTables()
-	sections[registrySection].Pages = paged.Split(m.registry.Marshal())
 	if m.getGovernanceState == nil {
 		m.getGovernanceState = sync.OnceValue(m.marshalGovernanceState)
 	}
-	applied, getGovernanceState := m.applied.copyEnvelopes(), m.getGovernanceState
+	applied, marshalRegistry, getGovernanceState := m.applied.copyEnvelopes(), m.registry.Capture(), m.getGovernanceState
 	return sync.OnceValue(func() *paged.Snapshot {
 		encoded := getGovernanceState()
 		sections[groupKeysSection].Pages, sections[permissionsSection].Pages = encoded.groupKeys, encoded.permissions
+		sections[registrySection].Pages = paged.Split(marshalRegistry())
 		addAppliedEnvelopes(&root, applied)
 		var pages []*paged.Page
 		for _, section := range sections {

@@ -15,28 +15,45 @@ import (
 	"github.com/purlane/custody/test/assert"
 )
 
+// replayWithLateSnapshots captures a snapshot after each block and encodes all at the end. Each must
+// equal the one that another node has encoded at once. It returns the first node.
+func replayWithLateSnapshots(t *testing.T, history []recordedBlock) *node {
+	late, reference := newNode(t), newNode(t)
+	var captures []func() *paged.Snapshot
+	var expected []*paged.Snapshot
+	for _, block := range history {
+		for _, n := range []*node{late, reference} {
+			n.timestampMS = block.timestampMS
+			n.applyPrepared(n.prepareAll(block.envelopes)...)
+		}
+		captures, expected = append(captures, late.CaptureSnapshot()), append(expected, reference.MarshalSnapshotAfresh())
+	}
+	for position, capture := range captures {
+		if !capture().Equal(expected[position]) {
+			t.Fatalf("the snapshot of block %d lacks a change, or has a later one", position+1)
+		}
+	}
+	return late
+}
+
+// The race detector checks that a snapshot can be encoded during later blocks.
 func TestCapturedSnapshotIgnoresLaterBlocks(t *testing.T) {
-	n := newReadyNode(t)
+	n := newNamespaceNode(t, 9)
 	for round, change := range []func(){
-		func() { n.submitRequests(request{"1", "a", "m"}) },
-		func() { n.applyOperations(governance.FreezeKeys([]string{"b"}), governance.CreateKeys([]string{"d"})) },
+		func() { n.createKeys("m-1") },
+		func() { n.submitRequests(request{"1", "a", "m"}, request{"2", "m-1", "m"}) },
+		func() {
+			n.applyOperations(governance.FreezeKeys([]string{"m-1"}), governance.CreateKeys([]string{"d"}))
+		},
 		func() { n.runCeremonies(protocol.AllParties) },
 	} {
-		n.restoreFromSnapshot()
 		n.applyOperations(governance.FreezeKeys([]string{"c"}))
-		late, concurrent := n.CaptureSnapshot(), n.CaptureSnapshot()
-		follower := newNode(t)
-		for _, block := range n.history {
-			follower.timestampMS = block.timestampMS
-			follower.applyPrepared(follower.prepareAll(block.envelopes)...)
-		}
+		expected, capture := replayWithLateSnapshots(t, n.history).MarshalSnapshot(), n.CaptureSnapshot()
 		var encoder sync.WaitGroup
-		if round > 0 {
-			encoder.Go(func() { concurrent() })
-		}
+		encoder.Go(func() { capture() })
 		change()
 		encoder.Wait()
-		if expected := follower.MarshalSnapshot(); !late().Equal(expected) || !concurrent().Equal(expected) || n.MarshalSnapshot().Equal(expected) {
+		if !capture().Equal(expected) || n.MarshalSnapshot().Equal(expected) {
 			t.Errorf("round %d: a captured snapshot has a later change, or a later snapshot lacks it", round)
 		}
 	}
