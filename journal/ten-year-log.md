@@ -263,18 +263,18 @@ The peak needs 106,000 random reads of 4 KiB a second, which one NVMe device ser
 | `/status` examined the file of every segment. | It examines up to 2,048 files, and reports the inventory's last pass for the others. |
 | After each start the inventory reads the slots of every segment, 40 a second, before the party is complete. | It saves the size, inode and modification time of each verified file, and reads only the changed ones. |
 | A start syncs and visits the segments between the index's end and the snapshot. | The backfill does that, for one range at a time. |
-| Each snapshot writes `attachment-list` again. | It is written only when it has grown, or covers 2^24 fewer entries than the tree. |
+| Each snapshot writes `attachment-list` again. | Nothing. It grows with ceremonies, and not with entries or derived keys. |
 | The snapshot has all public keys and the whole state. | See below. |
 
 ### Snapshots
 
-Ten million keys and snapshots by time change the same file, so version 3 serves all three purposes.
+Ten million keys and snapshots by time change the same file, so one new layout, "version 3" in this design, serves all three purposes. [Snapshots in pages](snapshot-pages.md) has the measurements, and the reasons for what differs from the first design.
 
-- It has the block, the tree's edge, the height and index of the activation of version 5, the small part of the state, and the digests of **pages** of at most 256 KiB. The pages hold the public keys of the tree and the state of each key.
-  They are stored and fetched by digest (`StoreRequest.snapshot_pages`), so a snapshot writes only the changed ones, and a joiner whose snapshot is dropped by its peers keeps what it has and fetches the difference to the next.
-- A snapshot is due after a block whose height is a multiple of `SnapshotBlockInterval`, or which is at least 1 s of block time and 32,768 positions after the last due one, or 262,144 positions after it. A position is a request of any applied envelope, because retries add no entry, but cost a replay and hold chunks.
+- Its body starts with `ff 05`. It has the block, the tree's edge, the height and index of the activation of version 5, the small part of the state, and the digests of **pages** of at most 512 KiB. The pages hold the public keys of the tree and the rest of the state.
+  They are stored and fetched by digest (`TablePages`), so a snapshot writes only the new ones, and a joiner whose snapshot is dropped by its peers keeps what it has and fetches the difference to the next.
+- A snapshot is due after the first block of version 5, and after a block whose height is a multiple of `SnapshotBlockInterval`, or which is at least 1 s of block time and 32,768 positions after the last due one, or 262,144 positions after it. A position is a request of any envelope in a block, because retries add no entry, but cost a replay and hold chunks.
   The last case is for a leader that holds block time still. The snapshot has that time and count, so all parties agree. A replay is then 100,000 positions at the peak, or 0.3 s, and at most 262,144 and one block.
-- A party retains the last four, and the last two at multiples of `SnapshotBlockInterval`, which last for 40 s or more.
+- A party retains the last four.
 - Nothing about the index, the archive or the local retention is in a snapshot.
 
 ## Formats, and when they start
