@@ -1,9 +1,9 @@
 package dkg
 
 import (
-	"maps"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/purlane/custody/internal/protocol"
