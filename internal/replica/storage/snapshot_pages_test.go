@@ -13,6 +13,7 @@ import (
 	"github.com/purlane/custody/internal/platform/paged"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/suite"
 )
 
 // newPagedChain starts block version 5 at its first entry.
@@ -89,12 +90,12 @@ func TestOnlyNewPagesAreWrittenAndUnusedOnesAreRemoved(t *testing.T) {
 	assert.RequireNoError(t, store.CheckFiles(t.Context()))
 }
 
-// The store has no peers, so it cannot repair what it fails to sync.
+// The store has no peers, so it cannot repair what it fails to sync. Only the full suite tries every sync.
 func TestPagesSurvivePowerLossAtEachSync(t *testing.T) {
 	t.Parallel()
 	chain := newPagedChain(41, 60)
 	source := (&testChain{blocks: chain.blocks[:41]}).buildPagedStore(t)
-	for syncCount, hasFailed := 0, true; hasFailed; syncCount++ {
+	for syncCount, hasFailed := 0, true; hasFailed; syncCount += int(suite.SelectCount(7, 1)) {
 		disk := durabletest.NewDisk(t, uint64(syncCount))
 		assert.RequireNoError(t, os.CopyFS(disk.Directory, os.DirFS(source)))
 		disk.SyncAll()
@@ -168,7 +169,7 @@ func TestRunningStoreRepairsItsPages(t *testing.T) {
 	assert.RequireNoError(t, store.repairSnapshots())
 	assert.RequireValue(readPage(directory, sharedPage.GetDigest()))
 
-	assert.RequireNoError(t, os.RemoveAll(filepath.Join(directory, pageDirectory)))
+	assert.RequireNoError(t, os.Rename(filepath.Join(directory, pageDirectory), filepath.Join(t.TempDir(), pageDirectory)))
 	waitUntil(t, func() error {
 		if !store.GetStatus().IsComplete || len(store.ListSnapshots()) != 1 {
 			return errors.New("the snapshots without pages are still listed")
