@@ -74,6 +74,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Resolving request IDs before the vote](resolution.md)
 - [The store's components, a fixed memory for filters, and a bounded status](store-components.md)
 - [The joiner: counting before the index is complete](joiner.md)
+- [Snapshots in pages, and a table for ten million keys](snapshot-pages.md)
 - [The cost of an index read outside the page cache](cold-index-reads.md)
 - [Filters for the request ID index](id-filters.md)
 - [Keeping the request ID index complete](index-completeness.md)

@@ -366,6 +366,7 @@ Packages in one row are independent. Each leaves the service working.
 | A | The chain, log, index and snapshots are components, behind the interfaces `verifiable` and `repairable`, which are `Unit` in two parts. The sizes of the chain's segments and its retention are limits that tests lower. | `Reader` and `Source`. Reads are local, and only repairs ask the peers. They come with the first archive that is read through. |
 | B | `filter_memory_mib`, the merge rule, pacing and [cheaper reads](cold-index-reads.md) | |
 | D, H, I | [The resolver, a joiner's questions and old envelopes](resolution.md), with its departures from this design | |
+| E | [Snapshots in pages](snapshot-pages.md), by time and positions | the two further retained snapshots, which were dropped |
 | G, J | [The joiner](joiner.md), with its status and its gates | `ids-spellings/` and `progress` 3, which were dropped |
 | F | a status that examines at most 2,048 files | segments of version 2; the saved inventory |
 

@@ -94,12 +94,17 @@ func TestOnlyNewPagesAreWrittenAndUnusedOnesAreRemoved(t *testing.T) {
 func TestPagesSurvivePowerLossAtEachSync(t *testing.T) {
 	t.Parallel()
 	chain := newPagedChain(41, 60)
-	source := (&testChain{blocks: chain.blocks[:41]}).buildPagedStore(t)
-	for syncCount, hasFailed := 0, true; hasFailed; syncCount += int(suite.SelectCount(7, 1)) {
+	sizes := testLimits
+	sizes.ids.MemtablePairs, sizes.ids.UnpartitionedRunPairs, sizes.cacheSlots = 1<<12, 1<<14, 256 // The index would cause most syncs.
+	source := t.TempDir()
+	builder := openTestStoreWithLimits(t, source, nil, sizes)
+	chain.applyWithPages(t, builder, 0, 40)
+	assert.RequireNoError(t, builder.Close())
+	for syncCount, hasFailed := 0, true; hasFailed; syncCount += int(suite.SelectCount(5, 1)) {
 		disk := durabletest.NewDisk(t, uint64(syncCount))
 		assert.RequireNoError(t, os.CopyFS(disk.Directory, os.DirFS(source)))
 		disk.SyncAll()
-		store := openTestStore(t, disk.Directory)
+		store := openTestStoreWithLimits(t, disk.Directory, nil, sizes)
 		disk.CutPowerAfter(syncCount)
 		chain.applyWithPages(t, store, 40, 60)
 		_ = store.Close() // It reports the loss of power.
@@ -107,7 +112,7 @@ func TestPagesSurvivePowerLossAtEachSync(t *testing.T) {
 		hasFailed = disk.IsPowerLost()
 		disk.CutPower()
 		disk.Restart([]durabletest.Loss{durabletest.LoseAllWrites, durabletest.LoseRandomWrites}[syncCount%2])
-		store = openTestStore(t, disk.Directory)
+		store = openTestStoreWithLimits(t, disk.Directory, nil, sizes)
 		height, _ := store.GetSnapshot()
 		chain.requirePagedSnapshot(t, store, max(height, snapshots[len(snapshots)-1].Height))
 		assert.RequireNoError(t, errors.Join(store.discardedFiles, store.scrubPages(100), store.Close()))
