@@ -109,8 +109,8 @@ func computeFingerprints(index *idindex.Index, keys [][]byte) []uint64 {
 	return index.ComputeFingerprints(len(keys), func(input []byte, i int) []byte { return append(input, keys[i]...) })
 }
 
-// searchRuns searches the part of the live index that is on disk. It reads the entries of the
-// candidates if all of them are intact and stay local.
+// searchRuns searches the part of the live index that is on disk. It reads the candidates'
+// entries that stay local, so that parties with different retentions report the same old positions.
 func (x *requestIndex) searchRuns(probe *Probe) (findings, error) {
 	x.metrics.searchedKeys.Add(float64(len(probe.keys)))
 	// An entry is indexed before it is readable, so the size is read first.
@@ -126,13 +126,19 @@ func (x *requestIndex) searchRuns(probe *Probe) (findings, error) {
 	if found, err = x.searchRest(probe, found, min(x.log.GetLeavingSize(), size)); err != nil {
 		return found, err
 	}
-	if slices.ContainsFunc(found.candidates, func(candidate idindex.Candidate) bool { return !x.log.isEntryHeldLocally(candidate.Index) }) {
-		return found, nil
+	var local, remote []idindex.Candidate
+	for _, candidate := range found.candidates {
+		if x.log.isEntryHeldLocally(candidate.Index) {
+			local = append(local, candidate)
+		} else {
+			remote = append(remote, candidate)
+		}
 	}
-	if read, err := x.readEntries(x.log.newLogReader(x.ctx, ReachLocal), probe, found); err == nil {
-		return read, nil
-	}
-	return found, nil // The repair has been scheduled, and CompleteProbe reads them again.
+	// After a failure the repair is scheduled, and CompleteProbe reads the entries again.
+	found.candidates = local
+	found, _ = x.readEntries(x.log.newLogReader(x.ctx, ReachLocal), probe, found)
+	found.candidates = append(found.candidates, remote...)
+	return found, nil
 }
 
 // searchRest extends found to the first size entries, which are readable. It reads no entry.
