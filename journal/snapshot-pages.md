@@ -8,13 +8,13 @@ A snapshot followed each 32,768 entries, which is three a second at 100,000 payo
 ## What a snapshot writes
 
 The first design was copy-on-write pages of 256 KiB, with the fields that payouts change apart from the others. It was not built, because counting the pages was enough.
-With a million active keys among ten million and a Zipf exponent of 1.1, a second at 100,000 payouts/s changes about 20,000 keys.
+With a million active keys among ten million and a Zipf exponent of 1.1, a second at 100,000 payouts/s changes about 24,000 keys.
 
 | Option | Written for that second | Why |
 |---|--:|---|
-| Copy-on-write pages, with heads and spending apart | 80 MB of heads, and up to 700 MB of buckets (computed) | 20,000 scattered keys touch all 305 pages of the heads, and nearly all 2,700 of the buckets. |
+| Copy-on-write pages, with heads and spending apart | 80 MB of heads, and up to 700 MB of buckets (computed) | Those keys touch all 305 pages of the heads, and nearly all 2,700 of the buckets. |
 | The same, with closed buckets in pages of their own | 96 MB (computed) | The heads and the open buckets remain. They grow with the number of keys, and each changed page is also copied on the sequencing goroutine. |
-| Pages of 4 KiB | 53 MB, and a list of 20,000 digests (computed) | About 13,000 of the heads' pages change. |
+| Pages of 4 KiB | 57 MB, and a list of 20,000 digests (computed) | About 14,000 of the heads' pages change. |
 | A cadence that follows the dirty bytes | the same bytes, less often | A restart replays correspondingly more, so it still grows with the number of keys. |
 | **A journal of changed keys, with a sweep** | **3.6 MB**, or 8.9 MB with uniform traffic (measured) | It depends only on the number of payouts. |
 
@@ -24,7 +24,7 @@ The package comment of `keytable` describes the journal. These decisions shaped 
   If a snapshot flushed them, a party that takes one more, as tests and tools do, would have other pages ever after. With 2,000 keys no flush ever happens, and snapshots write 0.05 MB/s of the table.
 - **The journal is also the memory of the closed buckets.** So no allocator is needed, a restart uses the pages as it has read them, and a damaged page of the newest snapshot can be written again from memory.
 - **Closing a bucket writes only that bucket**, with the location of the earlier ones. The first idea rewrote the key's window. All buckets close at the same quarter hour, so that would have written
-  about 200 MB/s for ten seconds. The highest second at such a boundary now writes 4.3 MB, or 12.7 MB with uniform traffic.
+  about 200 MB/s for ten seconds, by my estimate. The highest second at such a boundary now writes 4.3 MB, or 12.7 MB with uniform traffic.
 - **Expiry changes nothing that the journal has.** It only updates a cached sum. Otherwise a restored party, which has not yet looked at a window, would write other records than one that has.
 - **The sweep writes two bytes for each new one.** The journal is then at most 1.5 times the live data. With a factor of 1 it would write a third less and need up to 350 MB more memory. That was not measured.
 - **The first block of version 5 writes the journal again.** Parties that have restored different earlier snapshots would otherwise have different pages.
