@@ -8,9 +8,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/purlane/custody/internal/crypto/sha2"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/tlog/treehash"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -71,11 +71,12 @@ func DecodeEntries(encoded *wire.ResultEntries, envelope *protocol.Envelope, pos
 	}
 	whole, timestampDeltas := EntryList{Entries: encoded.GetEntries(), Salts: encoded.GetSalts()}, encoded.GetTimestampDeltas()
 	buffer, submitterID := make([]byte, 0, len(timestampDeltas)*typicalEntrySize), []byte(envelope.SubmitterID)
-	commitments := treehash.ComputeCommitments(len(positions), func(i int) (salt, message []byte) {
+	commitments := make([][32]byte, len(positions))
+	sha2.Sum256All(commitments, func(input []byte, i int) []byte {
 		if encoded.PreviousDistances[i] == 0 {
-			return nil, nil
+			return input
 		}
-		return nil, envelope.Requests[positions[i]].Opening
+		return append(input, envelope.Requests[positions[i]].Opening...)
 	})
 	var index, timestampMS uint64
 	wholeCount := 0
