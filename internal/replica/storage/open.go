@@ -215,7 +215,13 @@ func (s *Store) Start() error {
 		s.attachmentList.isComplete.Store(true)
 	}
 	if s.peers != nil {
-		s.background.Go(s.repairer.repairDamage)
+		s.background.Go(func() {
+			// Without its catalog, the store takes the deleted chunks for lost, and would fetch them all.
+			if s.catalog.current.Load().Sequence == 0 {
+				s.waitForCatalog()
+			}
+			s.repairer.repairDamage()
+		})
 		s.background.Go(s.repairer.saveDamageRepeatedly)
 		s.background.Go(s.inventory.advanceInventoryRepeatedly)
 		s.background.Go(s.scrubber.scrubRepeatedly)
