@@ -81,15 +81,16 @@ func startRun(b *testing.B) *run {
 // BenchmarkCreate creates the keys, gives them a daily limit, and signs once with each active key.
 func BenchmarkCreate(b *testing.B) {
 	r := startRun(b)
+	limit := governance.Limit{Currency: euro, MaxAmount: 1e9, MaxDailyTotal: 1e17}
 	limitedKeys := r.keyIDs
 	if *derivedKeyCount > 0 {
 		start := time.Now()
 		assert.RequireNoError(b, r.CreateDerivedKeys(b.Context(), *derivedKeyCount))
 		b.ReportMetric(time.Since(start).Seconds(), "create-s")
-		limitedKeys = []string{devnet.NamespacePrefix + protocol.NamespaceSuffix}
+		// One key with a limit of its own makes each payout search for such exceptions.
+		limitedKeys = []string{devnet.NamespacePrefix + protocol.NamespaceSuffix, r.keyIDs[len(r.keyIDs)-1]}
 	}
-	limit := governance.SetLimits("", limitedKeys, governance.Limit{Currency: euro, MaxAmount: 1e9, MaxDailyTotal: 1e17})
-	proposal := assert.RequireValue(governance.NewProposal(r.Genesis, time.Now().Add(time.Hour), limit))
+	proposal := assert.RequireValue(governance.NewProposal(r.Genesis, time.Now().Add(time.Hour), governance.SetLimits("", limitedKeys, limit)))
 	assert.RequireNoError(b, submit.Submit(b.Context(), r.Genesis, proposal, assert.RequireValue(r.ApproveProposal(proposal, protocol.AllParties))))
 	var nextRank atomic.Int64
 	rate := r.runClosedLoop(func() (keyIDs []string) {

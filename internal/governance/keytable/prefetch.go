@@ -7,13 +7,14 @@ package keytable
 // prefetchBatchSize keeps a batch of keys within the first level of the cache.
 const prefetchBatchSize = 128
 
-// Prefetch loads what a payout needs of each key, which may be Absent.
+// Prefetch loads what a payout needs of each key, which may be Absent. The ledger needs its ID
+// as soon as any derived key has a restriction of its own.
 func (t *Table) Prefetch(numbers []Number) {
 	t.prefetchWindows(numbers)
 	var sum uint64
 	for _, number := range numbers {
 		if number != Absent {
-			sum += uint64(t.publicKeys.Get(uint32(number))[0])
+			sum += uint64(t.publicKeys.Get(uint32(number))[0]) + uint64(t.readKey(number)[idLengthOffset])
 		}
 	}
 	t.prefetchSum += sum
