@@ -27,6 +27,7 @@ type setupCommand struct {
 	Init           setupInitCommand       `cmd:"" help:"Step 5, each party, once: write its configuration and the first-start marker."`
 	Policy         setupPolicyCommand     `cmd:"" help:"Step 6, anyone: wait for the running cluster and write policy.txt."`
 	Submitter      setupSubmitterCommand  `cmd:"" help:"Generate a submitter's key."`
+	Approver       setupApproverCommand   `cmd:"" help:"Generate the key of a person or service that approves payouts."`
 	Gateway        setupGatewayCommand    `cmd:"" help:"Write a gateway's configuration and token."`
 	BlindingSecret setupBlindingCommand   `cmd:"" help:"Create the platform's secret for private payouts, or add a new one."`
 	Restore        setupRestoreCommand    `cmd:"" help:"Write the configuration of a party that has run before, from its secrets."`
@@ -97,6 +98,15 @@ type setupSubmitterCommand struct {
 
 func (c *setupSubmitterCommand) Run() error {
 	return c.createSecrets(c.Directory, []config.Role{config.RoleSubmitter})
+}
+
+type setupApproverCommand struct {
+	Directory string `name:"dir" required:"" type:"path" placeholder:"DIR" help:"Directory for approver.key and approver.pub."`
+	encryptionFlags
+}
+
+func (c *setupApproverCommand) Run() error {
+	return c.createSecrets(c.Directory, []config.Role{config.RoleApprover})
 }
 
 type setupDescriptorCommand struct {

@@ -24,6 +24,7 @@ const (
 	RoleSigner    Role = "signer"
 	RoleOperator  Role = "operator"
 	RoleSubmitter Role = "submitter"
+	RoleApprover  Role = "approver"
 )
 
 const seedSize = ed25519.SeedSize

@@ -20,7 +20,7 @@ type publicKeys struct {
 	CosignerKey   ed25519.PublicKey `json:"cosigner_key,omitempty"`
 	SignerKey     ed25519.PublicKey `json:"signer_key,omitempty"`
 	EncryptionKey []byte            `json:"encryption_key,omitempty"`
-	// PublicKey is that of an operator or a submitter.
+	// PublicKey is that of an operator, a submitter or an approver.
 	PublicKey ed25519.PublicKey `json:"public_key,omitempty"`
 	// Proof holds a signature of the role's two keys by each of them that can sign.
 	Proof []byte `json:"proof,omitempty"`
@@ -68,7 +68,7 @@ func LoadPublicKeys(path, passphraseFile string) ([][]byte, error) {
 			return keys.listKeys()
 		})
 	}
-	secrets, err := config.LoadSecrets(path, passphraseFile, config.RoleReplica, config.RoleSigner, config.RoleOperator, config.RoleSubmitter)
+	secrets, err := config.LoadSecrets(path, passphraseFile, config.RoleReplica, config.RoleSigner, config.RoleOperator, config.RoleSubmitter, config.RoleApprover)
 	if err != nil {
 		return nil, err
 	}
