@@ -27,7 +27,9 @@ var (
 	loadDuration  = flag.Duration("duration", 15*time.Second, "length of each load of BenchmarkNamespace")
 )
 
-// BenchmarkNamespace measures what a large namespace costs its users and the signers. Run it with
+const largeNamespace = devnet.NamespacePrefix + "*"
+
+// BenchmarkNamespace measures what a large namespace costs its users and the signers. Each later step needs create. Run it with
 //
 //	go test ./test/membership -run '^$' -bench Namespace -benchtime 1x -keys 2000 -rate 12000 -rtt 30ms
 func BenchmarkNamespace(b *testing.B) {
@@ -41,10 +43,13 @@ func BenchmarkNamespace(b *testing.B) {
 		cluster.RequireNoError(b, f.CreateDerivedKeys(b.Context(), 1))
 		create := []string{"keys", "create", "--policy", f.policyFile, "--gateway", f.Manifest.Gateway.URL, "--token-file", f.Manifest.Gateway.TokenFile}
 		f.runCommand(append(create, shopPrefix+"{0..99}")...)
-		f.measureCommand(b, "create", 0, append(create, fmt.Sprintf("%s{0..%d}", devnet.NamespacePrefix, *namespaceSize-1))...)
-		f.measureFirstReceipts(b)
-		f.measureReaders(b)
-		f.measureSigners(b)
+		b.Run("create", func(b *testing.B) {
+			f.measureCommand(b, "create", 0, append(create, fmt.Sprintf("%s{0..%d}", devnet.NamespacePrefix, *namespaceSize-1))...)
+		})
+		b.Run("load", f.measureFirstReceipts)
+		b.Run("monitor", f.measureMonitors)
+		b.Run("commands", f.measureCommands)
+		b.Run("signers", f.measureSigners)
 	})
 }
 
@@ -109,20 +114,29 @@ func (f *fixture) measureFirstReceipts(b *testing.B) {
 	b.ReportMetric(time.Duration(report.WorstWindowP99).Seconds(), "load-p99-s")
 }
 
-func (f *fixture) measureReaders(b *testing.B) {
-	const namespace = devnet.NamespacePrefix + "*"
+// publishShopPayout returns the request ID of a payout of the small namespace.
+func (f *fixture) publishShopPayout(b *testing.B) string {
 	signed := f.Sign(b, client.Request{RequestID: "shop payout", KeyID: shopPrefix + "7", Message: []byte("pay")})
 	f.GetCheckpoint(b, 1, signed.Proof.Index+1)
+	return signed.RequestID
+}
+
+func (f *fixture) measureMonitors(b *testing.B) {
+	f.publishShopPayout(b)
 	policy := "--policy=" + f.policyFile
-	for name, key := range map[string]string{"monitor-large": namespace, "monitor-small": shopPrefix + "*", "monitor-key": shopPrefix + "7"} {
+	for name, key := range map[string]string{"monitor-large": largeNamespace, "monitor-small": shopPrefix + "*", "monitor-key": shopPrefix + "7"} {
 		f.measureCommand(b, name, 0, "monitor", policy, "--once", "--state", f.allocatePath("monitor"), "--key", key)
 	}
-	f.measureCommand(b, "list", 0, "keys", "list", policy, namespace)
+}
+
+func (f *fixture) measureCommands(b *testing.B) {
+	policy, requestID := "--policy="+f.policyFile, f.publishShopPayout(b)
+	f.measureCommand(b, "list", 0, "keys", "list", policy, largeNamespace)
 	f.measureCommand(b, "list-independent", 0, "keys", "list", policy)
 	f.measureCommand(b, "governance-list", 0, "governance", "list", policy)
-	f.measureCommand(b, "lookup", 0, "lookup", policy, signed.RequestID)
+	f.measureCommand(b, "lookup", 0, "lookup", policy, requestID)
 	// Each payout is a difference, because the file has no receipt.
-	f.measureCommand(b, "reconcile", 2, "reconcile", policy, "--key", namespace, "--format", "csv", f.writeFile("receipts", ""))
+	f.measureCommand(b, "reconcile", 2, "reconcile", policy, "--key", largeNamespace, "--format", "csv", f.writeFile("receipts", ""))
 }
 
 // measureSigners reports the slowest of three starts of a signer, until it has its shares, and the time of a refresh.
