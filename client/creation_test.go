@@ -2,10 +2,12 @@ package client
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
@@ -111,6 +113,16 @@ func TestCreationWaitsForTheRoot(t *testing.T) {
 	c.mutex.Unlock()
 	key, err := c.client.CreateKey(t.Context(), testPrefix+"a")
 	c.requireKey(testPrefix+"a", KeyResult{key, AsError(err)})
+}
+
+func TestCreationWithoutARootEndsAsUnavailable(t *testing.T) {
+	c := startClusterWithTimeout(t, 2500*time.Millisecond)
+	c.setRules(protocol.AllParties, protocol.BlockVersion5)
+	c.mutex.Lock()
+	c.pendingRootCount = math.MaxInt
+	c.mutex.Unlock()
+	_, err := c.client.CreateKey(t.Context(), testPrefix+"a")
+	requireCode(t, AsError(err), CodeUnavailable)
 }
 
 func TestCreationBeforeTheRulesIsRefusedWithoutAnEnvelope(t *testing.T) {

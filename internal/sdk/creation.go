@@ -24,9 +24,9 @@ var errRulesNotActive = &RefusalError{
 // CreateKeys is RunCall for the activation of derived keys. A result has Key in place of Receipt.
 // Within the timeout of one call, it repeats the requests whose namespace still lacks its root.
 func (e *Engine) CreateKeys(ctx context.Context, keyIDs []string) ([]Result, error) {
-	deadline := time.Now().Add(e.config.CallTimeout)
-	ctx, cancel := context.WithDeadlineCause(ctx, deadline, fmt.Errorf("no verified answer within %s", e.config.CallTimeout))
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer time.AfterFunc(e.config.CallTimeout, func() { cancel(e.describeTimeout()) }).Stop()
 	results := make([]Result, len(keyIDs))
 	if isActive, err := e.waitForRules(ctx); err != nil {
 		return nil, err
@@ -77,7 +77,7 @@ func (e *Engine) waitForRules(ctx context.Context) (isActive bool, err error) {
 			return false, context.Cause(e.ctx)
 		}
 		if wait.SleepFor(ctx, busyPingInterval) != nil {
-			return false, &ContextError{errors.Join(context.Cause(ctx), e.findOutageCause())}
+			return false, &ContextError{context.Cause(ctx)}
 		}
 	}
 	return true, nil

@@ -136,6 +136,13 @@ func (l *testLog) testStatusPage(t *testing.T) {
 		tab.submitLookup(t, "request", "café", "only unaccented letters")
 		tab.submitLookup(t, "request", "absent", "does not prove.*Do not reissue")
 	})
+	t.Run("Namespace", func(t *testing.T) {
+		tab.submitLookup(t, "key", "merchant-*", "no such key")
+		cluster.RequireNoError(t, l.CreateDerivedKeys(t.Context(), 2))
+		l.applyOperations(t, governance.SetLimits("", []string{"merchant-*"}, newEuroLimit(700)))
+		tab.submitLookup(t, "key", "merchant-1", `(?s)EUR\s+at most 7.00.*Namespace\s+merchant-\*\s+Created by\s+gateway`)
+		tab.submitLookup(t, "key", "merchant-*", `(?s)as not frozen.*2 of at most 20,000,000 keys.*EUR\s+at most 7.00.*root key of a namespace`)
+	})
 	t.Run("MarkupStaysText", func(t *testing.T) {
 		const markup = "<b>bold</b><img src=x>&amp;"
 		signRequest(t, markup)
