@@ -16,6 +16,8 @@ type (
 	Allowances = protocol.Allowances
 	// Allowance is a spending limit in one currency, and what remains of it.
 	Allowance = protocol.Allowance
+	// Approvers can lift the limits of a key or of the submitter, up to limits of their own.
+	Approvers = protocol.Approvers
 )
 
 // GetAllowances returns the spending limits that apply to the submitter's requests

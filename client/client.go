@@ -165,7 +165,7 @@ func (c *Client) SignBatch(ctx context.Context, requests []Request) ([]Result, e
 
 // runRequest makes a call of one valid request.
 func (c *Client) runRequest(ctx context.Context, kind protocol.EnvelopeKind, request Request) Result {
-	return convertAnswer(c.engine.RunCall(ctx, kind, []sdk.Request{sdk.Request(request)}))
+	return convertAnswer(c.engine.RunCall(ctx, kind, []sdk.Request{{RequestID: request.RequestID, KeyID: request.KeyID, Message: request.Message}}))
 }
 
 // convertAnswer converts the results of a call of one request.

@@ -36,18 +36,18 @@ func TestBatchErrorsConcernOneRequest(t *testing.T) {
 		request  Request
 		expected Code
 	}{
-		{Request{"a", testKeyID, message}, ""},
-		{Request{"", testKeyID, message}, CodeInvalidRequest},
-		{Request{strings.Repeat("x", 129), testKeyID, message}, CodeInvalidRequest},
-		{Request{" b", testKeyID, message}, CodeInvalidRequest},
-		{Request{"b", "key 0", message}, CodeInvalidRequest},
-		{Request{"b", testKeyID, nil}, CodeInvalidRequest},
-		{Request{"b", testKeyID, make([]byte, MaxMessageSize+1)}, CodeTooLarge},
-		{Request{"b", "absent", message}, CodeUnknownKey},
-		{Request{"b", frozenKeyID, message}, CodeForbidden},
-		{Request{"b", testKeyID, make([]byte, MaxMessageSize)}, ""},
-		{Request{"a", testKeyID, []byte("other")}, CodeRequestIDConflict},
-		{Request{"a", testKeyID, message}, ""},
+		{Request{RequestID: "a", KeyID: testKeyID, Message: message}, ""},
+		{Request{RequestID: "", KeyID: testKeyID, Message: message}, CodeInvalidRequest},
+		{Request{RequestID: strings.Repeat("x", 129), KeyID: testKeyID, Message: message}, CodeInvalidRequest},
+		{Request{RequestID: " b", KeyID: testKeyID, Message: message}, CodeInvalidRequest},
+		{Request{RequestID: "b", KeyID: "key 0", Message: message}, CodeInvalidRequest},
+		{Request{RequestID: "b", KeyID: testKeyID, Message: nil}, CodeInvalidRequest},
+		{Request{RequestID: "b", KeyID: testKeyID, Message: make([]byte, MaxMessageSize+1)}, CodeTooLarge},
+		{Request{RequestID: "b", KeyID: "absent", Message: message}, CodeUnknownKey},
+		{Request{RequestID: "b", KeyID: frozenKeyID, Message: message}, CodeForbidden},
+		{Request{RequestID: "b", KeyID: testKeyID, Message: make([]byte, MaxMessageSize)}, ""},
+		{Request{RequestID: "a", KeyID: testKeyID, Message: []byte("other")}, CodeRequestIDConflict},
+		{Request{RequestID: "a", KeyID: testKeyID, Message: message}, ""},
 	}
 	var requests []Request
 	for _, current := range cases {
@@ -78,7 +78,7 @@ func TestBatchSizeLimits(t *testing.T) {
 	for i := range requests {
 		requests[i] = newRequest(fmt.Sprint(i))
 	}
-	requests[MaxBatchSize-1] = Request{"0", testKeyID, []byte("conflicts with the first")}
+	requests[MaxBatchSize-1] = Request{RequestID: "0", KeyID: testKeyID, Message: []byte("conflicts with the first")}
 	results, err := c.client.SignBatch(t.Context(), requests)
 	assert.RequireNoError(t, err)
 	requireCode(t, results[MaxBatchSize-1].Err, CodeRequestIDConflict)
@@ -106,7 +106,7 @@ func TestRepeatedIDIsOrderedAcrossEnvelopes(t *testing.T) {
 	const refusedCount = 300 // More than two envelopes of the largest messages.
 	requests := make([]Request, 2*refusedCount)
 	for i := range requests {
-		requests[i] = Request{"same", testKeyID, bytes.Repeat([]byte{byte(i), byte(i >> 8)}, MaxMessageSize/2)}
+		requests[i] = Request{RequestID: "same", KeyID: testKeyID, Message: bytes.Repeat([]byte{byte(i), byte(i >> 8)}, MaxMessageSize/2)}
 		if i < refusedCount {
 			requests[i].KeyID = "absent"
 		}
@@ -181,7 +181,7 @@ func (c *fakeCluster) holdOutcomes() (resume func()) {
 func (c *fakeCluster) fillWindow(calls *sync.WaitGroup) []Request {
 	requests := make([]Request, 512)
 	for i := range requests {
-		requests[i] = Request{fmt.Sprint(i), "absent", []byte("payout")}
+		requests[i] = Request{RequestID: fmt.Sprint(i), KeyID: "absent", Message: []byte("payout")}
 	}
 	waitUntil(c.t, "the client has a grant", func() bool { return c.readMetric("custody_client_request_limit") > 0 })
 	for sentCount := len(requests); ; sentCount += len(requests) {

@@ -171,7 +171,9 @@ func (c *fakeCluster) fetchReceipt(requestID string) Result {
 	return Result{signed, AsError(err)}
 }
 
-func newRequest(requestID string) Request { return Request{requestID, testKeyID, []byte("payout")} }
+func newRequest(requestID string) Request {
+	return Request{RequestID: requestID, KeyID: testKeyID, Message: []byte("payout")}
+}
 
 func requireCode(t *testing.T, err *Error, expected Code) {
 	t.Helper()

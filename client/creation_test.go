@@ -68,7 +68,7 @@ func TestDerivedKeysSignWithoutAQueryOfTheirOwn(t *testing.T) {
 			return true
 		})
 	}
-	first := Request{"first", keyIDs[0], []byte("payout")}
+	first := Request{RequestID: "first", KeyID: keyIDs[0], Message: []byte("payout")}
 	c.requireReceipt(first, c.signRequest(first))
 	// A party answers in order, so each has then answered all earlier queries.
 	var lateCount atomic.Int32
@@ -79,7 +79,7 @@ func TestDerivedKeysSignWithoutAQueryOfTheirOwn(t *testing.T) {
 		lateCount.Add(int32(len(response.GetKeys().GetNamespaces())))
 		return true
 	})
-	requests := []Request{{"a", keyIDs[1], []byte("1")}, {"b", keyIDs[2], []byte("2")}, {"c", keyIDs[1], []byte("3")}, newRequest("d"), {"e", testPrefix + "mistyped", []byte("5")}}
+	requests := []Request{{RequestID: "a", KeyID: keyIDs[1], Message: []byte("1")}, {RequestID: "b", KeyID: keyIDs[2], Message: []byte("2")}, {RequestID: "c", KeyID: keyIDs[1], Message: []byte("3")}, newRequest("d"), {RequestID: "e", KeyID: testPrefix + "mistyped", Message: []byte("5")}}
 	results := assert.RequireValue(c.client.SignBatch(t.Context(), requests))
 	for position, request := range requests[:4] {
 		c.requireReceipt(request, results[position])

@@ -33,6 +33,9 @@ const (
 	// CodeLimitExceeded means that a spending limit, which Detail names, refuses the request,
 	// or that a namespace has all the keys that it may have.
 	CodeLimitExceeded Code = "limit_exceeded"
+	// CodeApprovalRequired means that the payout exceeds a limit that approvers can lift, and lacks a quorum
+	// of their valid approvals. Its request ID stays unused: send it again with them.
+	CodeApprovalRequired Code = "approval_required"
 	// CodeTooLarge means that a message or a batch exceeds its limit. Nothing was sent.
 	CodeTooLarge Code = "too_large"
 	// CodeUnknownRoute means that a gateway has no route with the path. Nothing was sent.

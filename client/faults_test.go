@@ -170,7 +170,7 @@ func TestRefusalNeedsThreeMatchingAnswers(t *testing.T) {
 	c.setBehavior(firstTwo, refuseWith("first detail"))
 	c.setBehavior(protocol.NewPartySet(3, 4), refuseWith("second detail"))
 	c.requireReceipt(newRequest("a"), c.signRequest(newRequest("a")))
-	if err := c.signRequest(Request{"b", frozenKeyID, []byte("payout")}).Err; err == nil || err.Detail != "honest detail" {
+	if err := c.signRequest(Request{RequestID: "b", KeyID: frozenKeyID, Message: []byte("payout")}).Err; err == nil || err.Detail != "honest detail" {
 		t.Fatalf("got error %v, expected the detail of the three matching parties", err)
 	}
 }
@@ -259,7 +259,7 @@ func TestLookupReadsTheMessageFromAnyPartyThatHasIt(t *testing.T) {
 
 func TestArchivedMessageFailsNoOtherLookup(t *testing.T) {
 	c := startCluster(t)
-	archived, kept := Request{"archived", testKeyID, []byte("old payout")}, newRequest("kept")
+	archived, kept := Request{RequestID: "archived", KeyID: testKeyID, Message: []byte("old payout")}, newRequest("kept")
 	assert.RequireValue(c.client.SignBatch(t.Context(), []Request{archived, kept}))
 	c.setBehavior(protocol.AllParties, rewriteProofs(func(result *wire.JobResult) {
 		for i, message := range result.Messages {
@@ -284,9 +284,9 @@ func TestArchivedMessageFailsNoOtherLookup(t *testing.T) {
 
 func TestCancellationOfAnotherMessageIsAConflictAndSignsNothing(t *testing.T) {
 	c := startCluster(t)
-	logged := Request{"a", testKeyID, []byte("pay another account")}
+	logged := Request{RequestID: "a", KeyID: testKeyID, Message: []byte("pay another account")}
 	c.requireReceipt(logged, c.signRequest(logged))
-	for _, expected := range []Request{newRequest("a"), {"a", frozenKeyID, logged.Message}, {"a", frozenKeyID, nil}} {
+	for _, expected := range []Request{newRequest("a"), {RequestID: "a", KeyID: frozenKeyID, Message: logged.Message}, {RequestID: "a", KeyID: frozenKeyID, Message: nil}} {
 		result, err := c.client.CancelRequest(t.Context(), expected)
 		conflict := AsError(err)
 		requireCode(t, conflict, CodeRequestIDConflict)
@@ -400,7 +400,7 @@ func TestFalseSaltWithoutAMessageIsNoConflict(t *testing.T) {
 			}) {
 				c.requireReceipt(logged, result)
 			}
-			_, err := c.client.CancelRequest(t.Context(), Request{"a", testKeyID, []byte("pay another account")})
+			_, err := c.client.CancelRequest(t.Context(), Request{RequestID: "a", KeyID: testKeyID, Message: []byte("pay another account")})
 			requireCode(t, AsError(err), CodeRequestIDConflict)
 		})
 	}

@@ -48,7 +48,7 @@ func TestAllowanceQueriesShareABoundedNumberOfEnvelopes(t *testing.T) {
 // lookups may then get a job of kind, and further ones must wait for admission.
 func (c *fakeCluster) checkLookupBound(isWithheld func(*wire.JobResult) bool, kind wire.Job_Kind, maxCount int) {
 	const lookupCount = 500 // The window alone would admit thousands.
-	request := Request{"large", testKeyID, make([]byte, MaxMessageSize)}
+	request := Request{RequestID: "large", KeyID: testKeyID, Message: make([]byte, MaxMessageSize)}
 	c.requireReceipt(request, c.signRequest(request))
 	c.setBehavior(protocol.AllParties, func(response *wire.ClientResponse) bool { return !isWithheld(response.GetResult()) })
 	ctx, cancel := context.WithCancel(c.t.Context())

@@ -1,6 +1,9 @@
 package client
 
 import (
+	"slices"
+
+	"github.com/purlane/custody/internal/approval"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 )
@@ -11,7 +14,15 @@ const (
 	MaxBatchSize = 15000
 	// MaxMessageSize is the size in bytes of the largest message.
 	MaxMessageSize = protocol.MaxMessageSize
+	// MaxApprovals is the largest number of approvals of one request.
+	MaxApprovals = approval.MaxPerRequest
 )
+
+// Approval is one approver's signature of a batch of payouts. It is immutable, and encodes to the JSON of an approval file.
+type Approval = approval.Approval
+
+// ParseApproval reads an approval file, which `custody approve-payouts` writes. The parties check its signature and its expiry.
+func ParseApproval(data []byte) (*Approval, error) { return approval.Parse(data) }
 
 // Request asks for a signature of Message under the key KeyID.
 type Request struct {
@@ -22,6 +33,9 @@ type Request struct {
 	KeyID string `json:"key_id"`
 	// Message is 1 to MaxMessageSize bytes.
 	Message []byte `json:"message"`
+	// Approvals count only if the payout exceeds a limit that approvers can lift. Those that do not cover Message
+	// are ignored, so all requests of a batch can share one slice, which the caller must not modify afterwards.
+	Approvals []*Approval `json:"approvals,omitempty"`
 }
 
 // Result is the outcome of one request of a batch. Exactly one field is set.
@@ -67,6 +81,12 @@ func (r *Request) validateFields() *Error {
 	}
 	if len(r.Message) > MaxMessageSize {
 		return Errorf(CodeTooLarge, "message has %d bytes, expected 1 to %d", len(r.Message), MaxMessageSize)
+	}
+	if len(r.Approvals) > MaxApprovals {
+		return Errorf(CodeInvalidRequest, "approvals has %d elements, expected at most %d", len(r.Approvals), MaxApprovals)
+	}
+	if index := slices.IndexFunc(r.Approvals, func(a *Approval) bool { return a == nil || a.GetTree() == nil }); index >= 0 {
+		return Errorf(CodeInvalidRequest, "approval %d is empty, expected a result of ParseApproval", index)
 	}
 	// The parties would refuse it too, but only after storing it.
 	if receipt.HasInstruction(r.Message) {

@@ -32,7 +32,11 @@ func convertError(err error) *Error {
 		return newUnknownOutcomeError(ended.Cause)
 	}
 	if refusal, ok := errors.AsType[*sdk.RefusalError](err); ok && refusalCodes[refusal.Code] != "" {
-		return &Error{Code: refusalCodes[refusal.Code], Detail: refusal.Detail, LoggedRequestID: refusal.LoggedRequestID}
+		code := refusalCodes[refusal.Code]
+		if code == CodeLimitExceeded && refusal.Cause == wire.Refusal_CAUSE_APPROVAL_REQUIRED {
+			code = CodeApprovalRequired
+		}
+		return &Error{Code: code, Detail: refusal.Detail, LoggedRequestID: refusal.LoggedRequestID}
 	}
 	if conflict, ok := errors.AsType[*sdk.ConflictError](err); ok {
 		return &Error{Code: CodeRequestIDConflict, Detail: conflict.Error(), LoggedKeyID: conflict.KeyID, LoggedMessage: conflict.Message}

@@ -72,7 +72,7 @@ func TestFreshRequestsDoNotWaitForTheArchive(t *testing.T) {
 		}
 		return true
 	})
-	requests := []Request{newRequest("fresh"), newRequest(oldPrefix + "1"), {"logged", testKeyID, []byte("other")}, {"refused", frozenKeyID, []byte("payout")}}
+	requests := []Request{newRequest("fresh"), newRequest(oldPrefix + "1"), {RequestID: "logged", KeyID: testKeyID, Message: []byte("other")}, {RequestID: "refused", KeyID: frozenKeyID, Message: []byte("payout")}}
 	results := c.startBatch(requests...)()
 	c.requireReceipt(requests[0], results[0])
 	requireCode(t, results[1].Err, CodeUnavailable)
@@ -85,7 +85,7 @@ func TestFreshRequestsDoNotWaitForTheArchive(t *testing.T) {
 func TestRefusalAfterASplitWaitsForTheFirstEnvelope(t *testing.T) {
 	c := startCluster(t)
 	c.isArchiveDown.Store(true)
-	requests := []Request{newRequest(oldPrefix + "1"), newRequest("fresh"), {"early", testPrefix + "1", []byte("payout")}, {"refused", frozenKeyID, []byte("payout")}}
+	requests := []Request{newRequest(oldPrefix + "1"), newRequest("fresh"), {RequestID: "early", KeyID: testPrefix + "1", Message: []byte("payout")}, {RequestID: "refused", KeyID: frozenKeyID, Message: []byte("payout")}}
 	waitForResults := c.startBatch(requests...)
 	waitUntil(t, "the fresh part is applied", func() bool { return c.isLogged("fresh") })
 	c.mutex.Lock()

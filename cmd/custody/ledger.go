@@ -51,8 +51,9 @@ func (l *publicLedger) checkKeysExist(ctx context.Context, keyIDs []string) erro
 }
 
 // addPayoutChecks makes options check each payout against the public log. The derived keys
-// of a whole file are looked up together, since a file can have one for each row.
-func addPayoutChecks(ctx context.Context, options *payoutfile.ReadOptions, policyPath, submitterID string) error {
+// of a whole file are looked up together, since a file can have one for each row. checkApproval
+// is that of NewPayoutCheck.
+func addPayoutChecks(ctx context.Context, options *payoutfile.ReadOptions, policyPath, submitterID string, checkApproval func(*receipt.Payout, error) error) error {
 	ledger, err := fetchPublicLedger(ctx, policyPath)
 	if err != nil {
 		return err
@@ -68,9 +69,12 @@ func addPayoutChecks(ctx context.Context, options *payoutfile.ReadOptions, polic
 	}
 	var derivedIDs []string
 	options.CheckAllPayouts = func() error { return ledger.checkKeysExist(ctx, derivedIDs) }
-	options.CheckPayout, err = ledger.NewPayoutCheck(submitterID, func(keyID string) { derivedIDs = append(derivedIDs, strings.Clone(keyID)) })
+	options.CheckPayout, err = ledger.NewPayoutCheck(submitterID, func(keyID string) { derivedIDs = append(derivedIDs, strings.Clone(keyID)) }, checkApproval)
 	return err
 }
+
+// refuseUnapproved is the checkApproval of a file that comes without approvals.
+func refuseUnapproved(_ *receipt.Payout, reason error) error { return reason }
 
 type listGovernanceCommand struct {
 	Policy string `required:"" help:"The cluster's trust policy, policy.txt." placeholder:"FILE"`

@@ -66,12 +66,16 @@ type setLimitsCommand struct {
 }
 
 func (c *setLimitsCommand) Run(ctx context.Context, propose *proposeCommand) error {
+	return c.proposeLimit(ctx, propose, governance.SetLimits)
+}
+
+func (c *setLimitsCommand) proposeLimit(ctx context.Context, propose *proposeCommand, build func(string, []string, governance.Limit) governance.Operation) error {
 	limit, err := c.parseLimit(propose.bindCurrencyCheck(ctx))
 	if err != nil {
 		return err
 	}
 	return c.proposeForOwner(ctx, propose, func(submitterID string, keyIDs []string) governance.Operation {
-		return governance.SetLimits(submitterID, keyIDs, limit)
+		return build(submitterID, keyIDs, limit)
 	})
 }
 

@@ -25,23 +25,26 @@ type proposeCommand struct {
 	ExpiresIn time.Duration `help:"How long the proposal can be approved and submitted; at most 720h." default:"72h"`
 	previewFlags
 
-	CreateKeys       createKeysCommand       `cmd:"" help:"Generate payout keys under new IDs (5 approvals)."`
-	CreateNamespace  createNamespaceCommand  `cmd:"" help:"Let a submitter create keys whose IDs have a prefix (5 approvals)."`
-	AddSubmitter     addSubmitterCommand     `cmd:"" help:"Register a submitter (5 approvals)."`
-	RotateSubmitter  rotateSubmitterCommand  `cmd:"" help:"Replace a submitter's public key (5 approvals)."`
-	RevokeSubmitter  revokeSubmitterCommand  `cmd:"" help:"Revoke a submitter permanently (3 approvals)."`
-	VoidPayouts      voidPayoutsCommand      `cmd:"" help:"Revoke a submitter, and tell the banks not to pay what it logged since a time (3 approvals)."`
-	ReplaceSubmitter replaceSubmitterCommand `cmd:"" help:"Revoke a submitter, and add one with its grants, limits and prefix (5 approvals). Needs --policy."`
-	GrantKeys        grantKeysCommand        `cmd:"" help:"Let a submitter sign with keys (5 approvals)."`
-	FreezeKeys       freezeKeysCommand       `cmd:"" help:"Refuse new requests for keys (3 approvals)."`
-	UnfreezeKeys     unfreezeKeysCommand     `cmd:"" help:"Accept new requests for frozen keys again (5 approvals)."`
-	WithdrawKeys     withdrawKeysCommand     `cmd:"" help:"End a submitter's grant of keys (3 approvals)."`
-	SetLimits        setLimitsCommand        `cmd:"" help:"Replace the spending limit of keys or of a submitter in one currency (3 approvals to narrow, 5 to widen)."`
-	RemoveLimits     removeLimitsCommand     `cmd:"" help:"Remove all spending limits of keys or of a submitter (5 approvals)."`
-	SetPrefix        setPrefixCommand        `cmd:"" help:"Confine a submitter to request IDs with a prefix (3 approvals to narrow, 5 to widen)."`
-	ChangeMembers    changeMembersCommand    `cmd:"" help:"Move parties, refresh all shares or replace a party (5 approvals)."`
-	ActivateRules    activateRulesCommand    `cmd:"" help:"Start the newest rules that this program knows, once the parties are upgraded (5 approvals)."`
-	CancelChange     cancelChangeCommand     `cmd:"" help:"Abandon a refresh that has not ended (3 approvals)."`
+	CreateKeys        createKeysCommand        `cmd:"" help:"Generate payout keys under new IDs (5 approvals)."`
+	CreateNamespace   createNamespaceCommand   `cmd:"" help:"Let a submitter create keys whose IDs have a prefix (5 approvals)."`
+	AddSubmitter      addSubmitterCommand      `cmd:"" help:"Register a submitter (5 approvals)."`
+	RotateSubmitter   rotateSubmitterCommand   `cmd:"" help:"Replace a submitter's public key (5 approvals)."`
+	RevokeSubmitter   revokeSubmitterCommand   `cmd:"" help:"Revoke a submitter permanently (3 approvals)."`
+	VoidPayouts       voidPayoutsCommand       `cmd:"" help:"Revoke a submitter, and tell the banks not to pay what it logged since a time (3 approvals)."`
+	ReplaceSubmitter  replaceSubmitterCommand  `cmd:"" help:"Revoke a submitter, and add one with its grants, limits, approvers and prefix (5 approvals). Needs --policy."`
+	GrantKeys         grantKeysCommand         `cmd:"" help:"Let a submitter sign with keys (5 approvals)."`
+	FreezeKeys        freezeKeysCommand        `cmd:"" help:"Refuse new requests for keys (3 approvals)."`
+	UnfreezeKeys      unfreezeKeysCommand      `cmd:"" help:"Accept new requests for frozen keys again (5 approvals)."`
+	WithdrawKeys      withdrawKeysCommand      `cmd:"" help:"End a submitter's grant of keys (3 approvals)."`
+	SetLimits         setLimitsCommand         `cmd:"" help:"Replace the spending limit of keys or of a submitter in one currency (3 approvals to narrow, 5 to widen)."`
+	RemoveLimits      removeLimitsCommand      `cmd:"" help:"Remove all spending limits and approvers of keys or of a submitter (5 approvals)."`
+	SetApprovers      setApproversCommand      `cmd:"" help:"Let approvers lift the spending limits of keys or of a submitter, up to a limit of their own (5 approvals)."`
+	SetApproverLimits setApproverLimitsCommand `cmd:"" help:"Replace the limit of existing approvers in one currency (3 approvals to narrow, 5 to widen)."`
+	RemoveApprover    removeApproverCommand    `cmd:"" help:"Remove an approver from all keys and submitters (3 approvals)."`
+	SetPrefix         setPrefixCommand         `cmd:"" help:"Confine a submitter to request IDs with a prefix (3 approvals to narrow, 5 to widen)."`
+	ChangeMembers     changeMembersCommand     `cmd:"" help:"Move parties, refresh all shares or replace a party (5 approvals)."`
+	ActivateRules     activateRulesCommand     `cmd:"" help:"Start the newest rules that this program knows, once the parties are upgraded (5 approvals)."`
+	CancelChange      cancelChangeCommand      `cmd:"" help:"Abandon a refresh that has not ended (3 approvals)."`
 }
 
 func (c *proposeCommand) writeProposal(ctx context.Context, operations ...governance.Operation) error {

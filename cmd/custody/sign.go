@@ -73,7 +73,7 @@ func (c *signCommand) Run(ctx context.Context) error {
 	}
 	readOptions.ExpectedCount, readOptions.ExpectedTotals = c.ExpectCount, c.ExpectTotal
 	if c.DryRun && c.Connection.Policy != "" {
-		if err := addPayoutChecks(ctx, &readOptions, c.Connection.Policy, c.Submitter); err != nil {
+		if err := addPayoutChecks(ctx, &readOptions, c.Connection.Policy, c.Submitter, refuseUnapproved); err != nil {
 			return err
 		}
 	} else if c.Submitter != "" {

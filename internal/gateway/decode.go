@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"io"
@@ -69,7 +70,8 @@ func decodeRequest(body io.Reader, requiredCount int) (client.Request, error) {
 // decodeBatch reads the body of POST /v1/sign-batch. It returns one result for
 // each element, and one request for each result without an error.
 func decodeBatch(body io.Reader) (requests []client.Request, results []client.Result, err error) {
-	err = decodeList(body, "requests", false, func(decoder *jsontext.Decoder) error {
+	var approvals []*client.Approval
+	err = decodeList(body, "requests", false, &approvals, func(decoder *jsontext.Decoder) error {
 		request, problem, err := readRequest(decoder, len(fieldNames))
 		results = append(results, client.Result{Err: problem})
 		if problem == nil {
@@ -80,12 +82,19 @@ func decodeBatch(body io.Reader) (requests []client.Request, results []client.Re
 	if err != nil {
 		return nil, nil, err
 	}
+	for i := range requests {
+		if requests[i].Approvals == nil {
+			requests[i].Approvals = approvals
+		} else {
+			requests[i].Approvals = append(requests[i].Approvals, approvals...)
+		}
+	}
 	return requests, results, nil
 }
 
 // decodeList reads an object whose member listName is an array, and calls readElement to consume
-// each element. It ignores the other members, unless isStrict is set.
-func decodeList(body io.Reader, listName string, isStrict bool, readElement func(*jsontext.Decoder) error) error {
+// each element. It appends the member approvals to approvals, unless that is nil. It ignores the other members, unless isStrict is set.
+func decodeList(body io.Reader, listName string, isStrict bool, approvals *[]*client.Approval, readElement func(*jsontext.Decoder) error) error {
 	decoder := acquireDecoder(body)
 	defer releaseDecoder(decoder)
 	if err := expectToken(decoder, '{', "body must be a JSON object"); err != nil {
@@ -96,6 +105,11 @@ func decodeList(body io.Reader, listName string, isStrict bool, readElement func
 		name, err := readName(decoder)
 		switch {
 		case err != nil:
+		case string(name) == approvalsName && approvals != nil:
+			var problem *client.Error
+			if problem, err = readApprovals(decoder, approvals); problem != nil {
+				return problem
+			}
 		case string(name) != listName && isStrict:
 			err = client.Errorf(client.CodeInvalidRequest, "field %.64q is unknown, expected only %s", string(name), listName)
 		case string(name) != listName:
@@ -155,6 +169,14 @@ func readRequest(decoder *jsontext.Decoder, requiredCount int) (request client.R
 		name, err := readName(decoder)
 		if err != nil {
 			return request, nil, err
+		}
+		if string(name) == approvalsName && requiredCount > cancelFieldCount {
+			invalid, err := readApprovals(decoder, &request.Approvals)
+			if err != nil {
+				return request, nil, err
+			}
+			problem = cmp.Or(problem, invalid)
+			continue
 		}
 		field, isKnown := findField(name)
 		if !isKnown || decoder.PeekKind() != '"' {

@@ -32,6 +32,7 @@ var statusByCode = map[client.Code]int{
 	client.CodeRequestTimeout:    http.StatusRequestTimeout,
 	client.CodeCancelled:         http.StatusGone,
 	client.CodeLimitExceeded:     http.StatusForbidden,
+	client.CodeApprovalRequired:  http.StatusForbidden,
 	client.CodeTooLarge:          http.StatusRequestEntityTooLarge,
 	client.CodeOverloaded:        http.StatusTooManyRequests,
 	client.CodeUnavailable:       http.StatusServiceUnavailable,

@@ -166,7 +166,7 @@ func TestServerGivesExactlyTheDocumentedResponses(t *testing.T) {
 	s.setSecrets(firstSecret)
 	for _, path := range []string{"/v1/payouts", "/v1/payouts/prepare"} {
 		s.postBody(path, wrapPayouts(formatPayout("a"), "{}"))
-		s.postBody(path, `{"approvals":[]}`).requireProblem(t, 400, client.CodeInvalidRequest, "approvals")
+		s.postBody(path, `{"approvers":[]}`).requireProblem(t, 400, client.CodeInvalidRequest, "approvers")
 		s.sendRequest(http.MethodPost, path, "", nil)
 		s.postBody(path, wrapPayouts(strings.Repeat("{},", client.MaxBatchSize)+"{}")).requireProblem(t, 413, client.CodeTooLarge, "15000")
 		s.postWithTimeout(path).requireProblem(t, 408, client.CodeRequestTimeout, "in time")

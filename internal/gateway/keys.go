@@ -12,7 +12,7 @@ import (
 // decodeKeyIDs reads the body of POST /v1/keys. It returns one result for each element, and one
 // ID for each result without an error. It leaves the rules of an ID to the SDK.
 func decodeKeyIDs(body io.Reader) (keyIDs []string, results []client.KeyResult, err error) {
-	err = decodeList(body, "key_ids", true, func(decoder *jsontext.Decoder) error {
+	err = decodeList(body, "key_ids", true, nil, func(decoder *jsontext.Decoder) error {
 		value, err := decoder.ReadValue()
 		var problem *client.Error
 		switch {

@@ -115,6 +115,7 @@ paths:
                   minItems: 1
                   maxItems: 15000
                   items: {$ref: "#/components/schemas/Request"}
+                approvals: {$ref: "#/components/schemas/Approvals"}
       responses:
         "200":
           description: One result for each request, in request order.
@@ -265,6 +266,8 @@ paths:
                 properties:
                   key: {$ref: "#/components/schemas/Allowances"}
                   submitter: {$ref: "#/components/schemas/Allowances"}
+                  key_approvers: {$ref: "#/components/schemas/Approvers"}
+                  submitter_approvers: {$ref: "#/components/schemas/Approvers"}
         "400": {$ref: "#/components/responses/InvalidRequest"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
@@ -318,6 +321,35 @@ components:
         request_id: {$ref: "#/components/schemas/RequestID"}
         key_id: {$ref: "#/components/schemas/KeyID"}
         message: {$ref: "#/components/schemas/Message"}
+        approvals: {$ref: "#/components/schemas/Approvals"}
+    Approvals:
+      type: array
+      description: >-
+        The contents of approval files. They count for each payout of the call that they cover and that needs
+        them, so an expired or forged one fails only those payouts, with approval_required.
+      maxItems: 16
+      items:
+        type: object
+        additionalProperties: false
+        required: [version, cluster_id, approver, expires_at, payout_count, signature, ranges, leaves]
+        properties:
+          version: {type: integer, enum: [1]}
+          cluster_id: {type: string}
+          approver: {type: string, format: byte}
+          expires_at: {type: string, format: date-time}
+          payout_count: {type: integer}
+          signature: {type: string, format: byte}
+          ranges: {type: array, items: {type: array, items: {type: integer}, minItems: 2, maxItems: 2}}
+          leaves: {type: string, format: byte}
+          proof: {type: string, format: byte}
+    Approvers:
+      type: object
+      description: A quorum of them can lift the owner's limits, for payouts within these limits.
+      required: [quorum, public_keys, limits]
+      properties:
+        quorum: {type: integer}
+        public_keys: {type: array, items: {type: string, format: byte}}
+        limits: {$ref: "#/components/schemas/Allowances"}
     Payouts:
       type: object
       additionalProperties: false
@@ -328,6 +360,7 @@ components:
           minItems: 1
           maxItems: 15000
           items: {$ref: "#/components/schemas/Payout"}
+        approvals: {$ref: "#/components/schemas/Approvals"}
     Payout:
       type: object
       description: An empty string or null is an absent field. An address needs its town and its country.
@@ -498,6 +531,7 @@ components:
             - archived
             - cancelled
             - limit_exceeded
+            - approval_required
             - unknown_route
             - request_timeout
             - too_large
@@ -533,7 +567,7 @@ components:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
     Forbidden:
-      description: "`forbidden`: the key is frozen, or is not granted to the submitter. `limit_exceeded`: detail names the spending limit."
+      description: "`forbidden`: the key is frozen, or is not granted to the submitter. `limit_exceeded`: detail names the spending limit. `approval_required`: approvers can lift that limit, and the request ID stays unused."
       content:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}

@@ -235,7 +235,7 @@ func (h *Handler) servePreparation(c *call) error {
 		if p.objection != nil {
 			next.Err = client.Errorf(client.CodeInvalidRequest, "%v", p.objection)
 		} else if next.Err == nil {
-			next.Payout = &preparedPayout{p.Request, p.instruction, p.salt}
+			next.Payout = &preparedPayout{client.Request{RequestID: p.RequestID, KeyID: p.KeyID, Message: p.Message}, p.instruction, p.salt}
 		}
 		encoded, _ := json.Marshal(next) // Strings and byte slices always encode.
 		return append(output, encoded...)

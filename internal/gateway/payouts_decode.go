@@ -30,7 +30,8 @@ type payoutFields struct {
 // decodePayouts reads the body of POST /v1/payouts. An invalid element has an error as its result.
 func decodePayouts(body io.Reader, secret *config.BlindingSecret, now time.Time) (payouts []*privatePayout, err error) {
 	var fields payoutFields
-	err = decodeList(body, "payouts", true, func(decoder *jsontext.Decoder) error {
+	var approvals []*client.Approval
+	err = decodeList(body, "payouts", true, &approvals, func(decoder *jsontext.Decoder) error {
 		fields = payoutFields{presentFields: fields.presentFields[:0]}
 		problem, err := fields.readObject(decoder)
 		p := new(privatePayout)
@@ -43,6 +44,9 @@ func decodePayouts(body io.Reader, secret *config.BlindingSecret, now time.Time)
 		payouts = append(payouts, p)
 		return err
 	})
+	for _, p := range payouts {
+		p.Approvals = approvals
+	}
 	return payouts, err
 }
 

@@ -11,31 +11,33 @@ import (
 // KeyAccess is the public part of everything that decides whether a key logs a new request.
 // What remains of a daily total is private, so a request can be refused although it fits.
 type KeyAccess struct {
-	Frozen bool                 `json:"frozen"`
-	Limits []protocol.Allowance `json:"limits"`
+	Frozen    bool                 `json:"frozen"`
+	Limits    []protocol.Allowance `json:"limits"`
+	Approvers *protocol.Approvers  `json:"approvers,omitempty"`
 	// Submitters are those with a grant of the key, ordered by ID.
 	Submitters []GrantedSubmitter `json:"submitters"`
 }
 
 // GrantedSubmitter describes the use of one key by one submitter.
 type GrantedSubmitter struct {
-	ID      string               `json:"submitter_id"`
-	Revoked bool                 `json:"revoked"`
-	Prefix  string               `json:"request_id_prefix"`
-	Limits  []protocol.Allowance `json:"limits"`
-	// CanPay is false if the key refuses every new payout of this submitter.
+	ID        string               `json:"submitter_id"`
+	Revoked   bool                 `json:"revoked"`
+	Prefix    string               `json:"request_id_prefix"`
+	Limits    []protocol.Allowance `json:"limits"`
+	Approvers *protocol.Approvers  `json:"approvers,omitempty"`
+	// CanPay is false if the key refuses every new payout of this submitter, even with approvals.
 	CanPay bool `json:"can_pay"`
 }
 
 // DescribeKeyAccess returns the KeyAccess of an active key.
 func (l *Ledger) DescribeKeyAccess(number keytable.Number) KeyAccess {
 	isFrozen, rules := l.mergeStatuses(l.locateKey(number))
-	access := KeyAccess{Frozen: isFrozen, Limits: rules.limits.listBounds(), Submitters: []GrantedSubmitter{}}
+	access := KeyAccess{Frozen: isFrozen, Limits: rules.limits.listBounds(), Approvers: rules.approvers.describeBounds(), Submitters: []GrantedSubmitter{}}
 	for id, submitter := range l.submitters {
 		if l.isGranted(submitter, number) {
 			access.Submitters = append(access.Submitters, GrantedSubmitter{
-				ID: id, Revoked: submitter.Revoked, Prefix: submitter.prefix, Limits: submitter.limits.listBounds(),
-				CanPay: !isFrozen && !submitter.Revoked && permitCommonPayout(rules.limits, submitter.limits),
+				ID: id, Revoked: submitter.Revoked, Prefix: submitter.prefix, Limits: submitter.limits.listBounds(), Approvers: submitter.approvers.describeBounds(),
+				CanPay: !isFrozen && !submitter.Revoked && permitCommonPayout(rules, submitter.spendingRules),
 			})
 		}
 	}
@@ -43,14 +45,24 @@ func (l *Ledger) DescribeKeyAccess(number keytable.Number) KeyAccess {
 	return access
 }
 
-// permitCommonPayout reports whether the bounds of both sets permit the smallest payout in some currency.
-func permitCommonPayout(first, second limitSet) bool {
-	candidates := slices.Concat(first, second)
+// permitCommonPayout reports whether the bounds of both owners permit the smallest payout in some currency.
+func permitCommonPayout(first, second spendingRules) bool {
+	firstLimits, secondLimits := first.listUsableLimits(), second.listUsableLimits()
+	candidates := slices.Concat(firstLimits, secondLimits)
 	return len(candidates) == 0 || slices.ContainsFunc(candidates, func(candidate activeLimit) bool {
 		permitsCurrency := func(set limitSet) bool {
-			limit := set.findLimit(candidate.Currency)
-			return len(set) == 0 || limit != nil && min(limit.MaxAmount, limit.MaxDailyTotal) > 0
+			return len(set) == 0 || slices.ContainsFunc(set, func(limit activeLimit) bool {
+				return limit.Currency == candidate.Currency && min(limit.MaxAmount, limit.MaxDailyTotal) > 0
+			})
 		}
-		return permitsCurrency(first) && permitsCurrency(second)
+		return permitsCurrency(firstLimits) && permitsCurrency(secondLimits)
 	})
+}
+
+// listUsableLimits adds the approvers' limits to those of an owner that has any, so a currency can occur twice.
+func (r *spendingRules) listUsableLimits() limitSet {
+	if len(r.limits) == 0 || r.approvers == nil || !r.approvers.isQuorumPossible() {
+		return r.limits
+	}
+	return slices.Concat(r.limits, r.approvers.limits)
 }

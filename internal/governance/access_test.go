@@ -37,7 +37,7 @@ func TestKeyAccessAgreesWithTheVerdictOnTheSmallestPayout(t *testing.T) {
 		expected := false
 		for _, code := range []string{"EUR", "USD", "GBP"} {
 			amount := receipt.Amount{Currency: receipt.Currency([]byte(code)), MinorUnits: 1}
-			expected = expected || refusal == nil && ledger.ChargeAmount(startTimeMS, submitter, number, amount) == nil
+			expected = expected || refusal == nil && ledger.ChargeAmount(startTimeMS, submitter, number, amount, RequestApprovals{}) == nil
 		}
 		if canPay := len(access.Submitters) == 1 && access.Submitters[0].CanPay; canPay != expected {
 			t.Errorf("restrictions %08b give %+v, expected CanPay to be %t", selection, access, expected)

@@ -6,6 +6,8 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
+	"github.com/purlane/custody/internal/approval"
+	"github.com/purlane/custody/internal/governance/keytable"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 )
@@ -21,6 +23,9 @@ type Checker struct {
 	// the private message of the entry being checked. If it fails, CheckEntry returns
 	// its error without counting the request, and the checker remains usable.
 	ReadMessage func() ([]byte, error)
+	// ReadApprovals belongs with ReadMessage. It returns the approvals of the envelope that logged
+	// the entry, and the request's position there. Its error has the same effect.
+	ReadApprovals func() (*approval.Evidence, int, error)
 
 	// HasAllActivations enables the check that each derived key in a proposal exists.
 	HasAllActivations bool
@@ -30,6 +35,8 @@ type Checker struct {
 	fragments []byte
 	// unapprovedVersion is that of a rules entry whose activation must come next, or 0.
 	unapprovedVersion uint8
+	// hasUncountedPayout is set once ReadMessage or ReadApprovals has failed.
+	hasUncountedPayout bool
 }
 
 // GetGenesis returns the identity in entry 0, or nil before that entry. The
@@ -215,15 +222,26 @@ func (c *Checker) checkAuthorization(entryType byte, timestampMS uint64, submitt
 	}
 	number, _ := c.ledger.FindActiveKey(keyID)
 	err := c.ledger.AuthorizeEntry(entryType, submitter, number, requestID)
-	if err == nil && entryType == receipt.TypeRequest && c.ReadMessage != nil && len(submitter.limits)+len(c.ledger.getLimits(number)) > 0 {
-		var message []byte
-		if message, err = c.ReadMessage(); err == nil {
-			amount, _, invalid := receipt.CheckMessage(message, requestID, keyID)
-			err = errors.Join(invalid, c.ledger.ChargeAmount(timestampMS, submitter, number, amount))
-		}
+	if err == nil && entryType == receipt.TypeRequest && c.ReadMessage != nil && len(submitter.limits)+len(c.ledger.getRules(number).limits) > 0 {
+		err = c.checkAmount(timestampMS, submitter, number, requestID, keyID)
 	}
 	if err != nil {
 		return fmt.Errorf("request %q of submitter %q with key %q: %w", requestID, submitterID, keyID, err)
 	}
 	return nil
+}
+
+func (c *Checker) checkAmount(timestampMS uint64, submitter *Submitter, number keytable.Number, requestID, keyID []byte) error {
+	message, err := c.ReadMessage()
+	var approvals RequestApprovals
+	if err == nil && (submitter.approvers != nil || c.ledger.getRules(number).approvers != nil) {
+		approvals.Evidence, approvals.Position, err = c.ReadApprovals()
+	}
+	if err != nil {
+		c.hasUncountedPayout = true
+		return err
+	}
+	approvals.areTotalsIncomplete = c.hasUncountedPayout
+	amount, _, invalid := receipt.CheckMessage(message, requestID, keyID)
+	return errors.Join(invalid, c.ledger.ChargeAmount(timestampMS, submitter, number, amount, approvals))
 }

@@ -115,7 +115,10 @@ func (p *permissions) mergeStatuses(own, parent int) (isFrozen bool, rules spend
 	if parent != noOrdinal {
 		isFrozen = isFrozen || p.keys[parent].isFrozen
 		if len(rules.limits) == 0 {
-			rules = p.keys[parent].spendingRules
+			rules.limits = p.keys[parent].limits
+		}
+		if rules.approvers == nil {
+			rules.approvers = p.keys[parent].approvers
 		}
 	}
 	return isFrozen, rules
@@ -133,10 +136,10 @@ func (p *permissions) findRestrictions(name string) (isFrozen bool, rules spendi
 	return p.mergeStatuses(own, noOrdinal)
 }
 
-// getLimits returns the limits that apply to an active key.
-func (l *Ledger) getLimits(number keytable.Number) limitSet {
+// getRules returns the limits and approvers that apply to an active key.
+func (l *Ledger) getRules(number keytable.Number) spendingRules {
 	_, rules := l.mergeStatuses(l.locateKey(number))
-	return rules.limits
+	return rules
 }
 
 // IsFrozen reports whether an active key refuses new requests.

@@ -18,7 +18,8 @@ const (
 	KeyCurrent KeyState = "current"
 	// KeyPending belongs to an approved change of membership that has not ended.
 	KeyPending KeyState = "pending"
-	// KeyRetired is final, because no key of a party or submitter can return.
+	// KeyRetired is final, because no key of a party or submitter can return. Only an
+	// approver's can, by a new proposal with five approvals.
 	KeyRetired KeyState = "retired"
 )
 
@@ -48,7 +49,7 @@ func (l *Ledger) ClassifyKeys(publicKeys [][]byte) (state KeyState, explanation 
 	return l.ListSecrets().Classify(publicKeys)
 }
 
-// ListSecrets returns the keys of all parties and submitters so far.
+// ListSecrets returns the keys of all parties, submitters and approvers so far.
 func (l *Ledger) ListSecrets() (secrets Secrets) {
 	isListed := map[string]bool{}
 	addKey := func(key []byte, state KeyState, format string, operands ...any) {
@@ -71,6 +72,16 @@ func (l *Ledger) ListSecrets() (secrets Secrets) {
 		if submitter := l.submitters[id]; !submitter.Revoked {
 			addKey(submitter.PublicKey, KeyCurrent, "It belongs to submitter %s.", id)
 		}
+	}
+	for _, rules := range l.listAllRules() {
+		if rules.approvers != nil {
+			for _, key := range rules.approvers.Keys {
+				addKey(key[:], KeyCurrent, "It belongs to an approver.")
+			}
+		}
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(l.approverRemovals), compareArrays) {
+		addKey(key[:], KeyRetired, "It belonged to an approver, who approves for no key or submitter now.")
 	}
 	for earlier := l.membership.Previous; earlier != nil; earlier = earlier.Previous {
 		addParties(earlier, KeyRetired, "It belonged to %s until the end of epoch %d.")

@@ -10,6 +10,7 @@ import (
 	"math/big"
 	"slices"
 
+	"github.com/purlane/custody/internal/approval"
 	"github.com/purlane/custody/internal/governance/keytable"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
@@ -74,6 +75,8 @@ type permissions struct {
 	submitters     map[string]*Submitter
 	// keyOwners maps every submitter key, replaced ones too, to its submitter.
 	keyOwners map[[ed25519.PublicKeySize]byte]string
+	// approverRemovals has every approver's key, removed ones too, with the revision of its last removal or 0.
+	approverRemovals map[approval.PublicKey]uint64
 	// pending is the approved membership of the next epoch, or nil.
 	pending *protocol.Membership
 	// lastChangeMS is when pending was last set or cancelled.
@@ -105,6 +108,8 @@ func NewLedger(genesis *protocol.Membership) *Ledger {
 			keyOrdinals: map[string]int{},
 			submitters:  map[string]*Submitter{},
 			keyOwners:   map[[ed25519.PublicKeySize]byte]string{},
+
+			approverRemovals: map[approval.PublicKey]uint64{},
 		},
 		applied:        map[protocol.Digest]bool{},
 		table:          keytable.New(),
@@ -286,5 +291,7 @@ func (p *permissions) clonePermissions() permissions {
 		pending:        p.pending,
 		lastChangeMS:   p.lastChangeMS,
 		dealtKeys:      slices.Clip(p.dealtKeys),
+
+		approverRemovals: maps.Clone(p.approverRemovals),
 	}
 }

@@ -2,7 +2,6 @@ package governance
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -66,7 +65,9 @@ type limitSet []activeLimit
 // namespace. changeRules is the only code that changes it, and mergeStatuses selects that of a key.
 type spendingRules struct {
 	limits limitSet
-	// limitsRevision identifies the last change of limits, in any currency, that was
+	// approvers is nil if nobody can lift limits.
+	approvers *approverSet
+	// limitsRevision identifies the last change of limits or approvers, in any currency, that was
 	// not only a widening. It is 0 before block version 4.
 	limitsRevision uint64
 }
@@ -93,56 +94,16 @@ func (l *activeLimit) getRemaining(timestampMS uint64, owner spender) uint64 {
 	return l.MaxDailyTotal - min(owner.getSpent(l.Currency, timestampMS), l.MaxDailyTotal)
 }
 
-// checkAmount returns an error unless the limits of owner permit a payout of amount.
-func (s limitSet) checkAmount(timestampMS uint64, owner spender, amount receipt.Amount) error {
-	limit := s.findLimit(amount.Currency)
-	switch {
-	case len(s) == 0:
-		return nil
-	case amount == receipt.Amount{}:
-		return errors.New("only payout messages are permitted")
-	case limit == nil:
-		return fmt.Errorf("currency %s is not permitted", amount.Currency)
-	case amount.MinorUnits > limit.MaxAmount:
-		return fmt.Errorf("%s exceeds the max-amount of %s", amount, limit.formatAmount(limit.MaxAmount))
-	}
-	if remaining := limit.getRemaining(timestampMS, owner); amount.MinorUnits > remaining {
-		return fmt.Errorf("%s exceeds the remaining %s of the max-daily-total of %s", amount, limit.formatAmount(remaining), limit.formatAmount(limit.MaxDailyTotal))
-	}
-	return nil
-}
-
-// ChargeAmount counts a new request against the limits of its key and of its
-// submitter, or against neither if it returns ErrLimitExceeded. amount is zero
-// for an opaque message. The error is private to the submitter.
-func (l *Ledger) ChargeAmount(timestampMS uint64, submitter *Submitter, number keytable.Number, amount receipt.Amount) error {
-	keyLimits := l.getLimits(number)
-	if err := keyLimits.checkAmount(timestampMS, spender{l.table, number}, amount); err != nil {
-		return fmt.Errorf("%w of key %s: %w", ErrLimitExceeded, l.table.Get(number).ID, err)
-	}
-	if len(submitter.limits) > 0 {
-		owner := findSpender(l.submitterTable, submitter.id)
-		if err := submitter.limits.checkAmount(timestampMS, owner, amount); err != nil {
-			return fmt.Errorf("%w of the submitter: %w", ErrLimitExceeded, err)
-		}
-		if owner.number == keytable.Absent {
-			owner.number = owner.table.Add(keytable.Key{ID: []byte(submitter.id)})
-		}
-		owner.table.AddSpending(owner.number, amount, timestampMS)
-	}
-	if len(keyLimits) > 0 {
-		l.table.AddSpending(number, amount, timestampMS)
-	}
-	return nil
-}
-
 // ListAllowances returns the limits that apply to submitter's requests with the
 // key, and what remains of them at timestampMS. Like ChargeAmount, it changes the
 // ledger.
 func (l *Ledger) ListAllowances(timestampMS uint64, submitter *Submitter, number keytable.Number) protocol.Allowances {
+	rules, key, account := l.getRules(number), spender{table: l.table, number: number}, findSpender(l.submitterTable, submitter.id)
 	return protocol.Allowances{
-		Key:       l.getLimits(number).listAllowances(timestampMS, spender{l.table, number}),
-		Submitter: submitter.limits.listAllowances(timestampMS, findSpender(l.submitterTable, submitter.id)),
+		Key:                rules.limits.listAllowances(timestampMS, key),
+		Submitter:          submitter.limits.listAllowances(timestampMS, account),
+		KeyApprovers:       rules.approvers.describeAllowances(timestampMS, key),
+		SubmitterApprovers: submitter.approvers.describeAllowances(timestampMS, account),
 	}
 }
 
@@ -163,12 +124,16 @@ func (s limitSet) listBounds() []protocol.Allowance {
 	return bounds
 }
 
-// HasLimitIn reports whether any key or submitter has a limit in currency.
+// HasLimitIn reports whether any key or submitter, or its approvers, has a limit in currency.
 func (l *Ledger) HasLimitIn(currency receipt.Currency) bool {
 	for _, submitter := range l.submitters {
-		if submitter.limits.findLimit(currency) != nil {
+		if submitter.hasLimitIn(currency) {
 			return true
 		}
 	}
-	return slices.ContainsFunc(l.keys, func(key keyStatus) bool { return key.limits.findLimit(currency) != nil })
+	return slices.ContainsFunc(l.keys, func(key keyStatus) bool { return key.hasLimitIn(currency) })
+}
+
+func (r *spendingRules) hasLimitIn(currency receipt.Currency) bool {
+	return r.limits.findLimit(currency) != nil || r.approvers != nil && r.approvers.limits.findLimit(currency) != nil
 }

@@ -33,6 +33,7 @@ type ListedSubmitter struct {
 	// WithdrawnKeys are the keys of its granted namespaces that it may not use.
 	WithdrawnKeys []string             `json:"withdrawn_keys,omitempty"`
 	Limits        []protocol.Allowance `json:"limits"`
+	Approvers     *protocol.Approvers  `json:"approvers,omitempty"`
 }
 
 // ListedNamespace is one namespace of a Listing. RootKey is empty until its generation has ended.
@@ -42,11 +43,12 @@ type ListedNamespace struct {
 	RootKey []byte `json:"root_key"`
 }
 
-// KeyGroup is a set of keys of which each has the same limits, and all or none are frozen.
+// KeyGroup is a set of keys of which each has the same limits and approvers, and all or none are frozen.
 type KeyGroup struct {
-	Keys   []string             `json:"keys"`
-	Limits []protocol.Allowance `json:"limits"`
-	Frozen bool                 `json:"frozen,omitempty"`
+	Keys      []string             `json:"keys"`
+	Limits    []protocol.Allowance `json:"limits"`
+	Frozen    bool                 `json:"frozen,omitempty"`
+	Approvers *protocol.Approvers  `json:"approvers,omitempty"`
 }
 
 // BuildListing returns the submitters, grants, freezes, limits and voids.
@@ -59,7 +61,9 @@ func (l *Ledger) BuildListing() Listing {
 		if submitter.Revoked {
 			granted, withdrawn = []string{}, nil
 		}
-		listing.Submitters = append(listing.Submitters, ListedSubmitter{id, submitter.PublicKey, submitter.Revoked, submitter.prefix, granted, withdrawn, submitter.limits.listBounds()})
+		listing.Submitters = append(listing.Submitters, ListedSubmitter{
+			id, submitter.PublicKey, submitter.Revoked, submitter.prefix, granted, withdrawn, submitter.limits.listBounds(), submitter.approvers.describeBounds(),
+		})
 	}
 	for _, namespace := range l.namespaces.IterateAll() {
 		listed := ListedNamespace{Prefix: namespace.Prefix, MaxKeys: namespace.MaxKeys}
@@ -71,11 +75,11 @@ func (l *Ledger) BuildListing() Listing {
 	groupIndexes := map[string]int{}
 	for _, name := range l.keyIDs {
 		isFrozen, rules := l.findRestrictions(name)
-		limits := rules.limits.listBounds()
-		description := fmt.Sprint(limits, isFrozen)
+		limits, approvers := rules.limits.listBounds(), rules.approvers.describeBounds()
+		description := fmt.Sprint(limits, isFrozen, approvers)
 		if _, exists := groupIndexes[description]; !exists {
 			groupIndexes[description] = len(listing.KeyGroups)
-			listing.KeyGroups = append(listing.KeyGroups, KeyGroup{Limits: limits, Frozen: isFrozen})
+			listing.KeyGroups = append(listing.KeyGroups, KeyGroup{Limits: limits, Frozen: isFrozen, Approvers: approvers})
 		}
 		group := &listing.KeyGroups[groupIndexes[description]]
 		group.Keys = append(group.Keys, name)
@@ -112,6 +116,7 @@ func (l Listing) String() string {
 			writeField(&text, "except", submitter.WithdrawnKeys...)
 		}
 		writeField(&text, "limits", describeLimits(submitter.Limits)...)
+		writeApprovers(&text, submitter.Approvers, submitter.Limits)
 		text.WriteString("\n")
 	}
 	for _, namespace := range l.Namespaces {
@@ -132,6 +137,7 @@ func (l Listing) String() string {
 		if len(group.Limits) > 0 {
 			writeField(&text, "each key", describeLimits(group.Limits)...)
 		}
+		writeApprovers(&text, group.Approvers, group.Limits)
 		writeField(&text, "keys", group.Keys...)
 		text.WriteString("\n")
 	}
@@ -145,6 +151,25 @@ func (l Listing) String() string {
 		text.WriteString("No key is frozen\n")
 	}
 	return strings.TrimRight(text.String(), "\n") + "\n"
+}
+
+// writeApprovers writes nothing for an owner without approvers.
+func writeApprovers(text *strings.Builder, approvers *protocol.Approvers, ownerLimits []protocol.Allowance) {
+	if approvers == nil {
+		return
+	}
+	lines := []string{fmt.Sprintf("%d of %d", approvers.Quorum, len(approvers.PublicKeys))}
+	switch {
+	case len(ownerLimits) == 0:
+		lines[0] += ", but no payout needs them until set-limits sets a limit"
+	case approvers.Quorum > len(approvers.PublicKeys):
+		lines[0] += ", so nothing can be approved"
+	}
+	for _, key := range approvers.PublicKeys {
+		lines = append(lines, base64.StdEncoding.EncodeToString(key))
+	}
+	writeField(text, "approvers", lines...)
+	writeField(text, "if approved", describeLimits(approvers.Limits)...)
 }
 
 // writeField writes one value a line, or "none".

@@ -59,6 +59,9 @@ func (t *transaction) setPendingMembership(operation *Operation) error {
 	for _, id := range protocol.AllParties.ListMembers() {
 		party, previousKeys := t.pending.GetParty(id), t.membership.GetParty(id).ListKeys()
 		for role, key := range party.ListKeys() {
+			if t.isApproverKey([32]byte(key)) {
+				return fmt.Errorf("key %x of %s is or was that of an approver; generate a new secret", key, id)
+			}
 			_, isSubmitterKey := t.keyOwners[[32]byte(key)]
 			if !bytes.Equal(key, previousKeys[role]) && (isSubmitterKey || t.isPartyKey(t.membership, key)) {
 				return fmt.Errorf("key %x of %s is or was that of a submitter, of a party or of an abandoned refresh; generate a new secret", key, id)

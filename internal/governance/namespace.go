@@ -18,7 +18,7 @@ import (
 // derived key, and a reader of the proposals needs none.
 //
 // An exception is frozen if it or its namespace is. Its limits, if it has any, replace all of the
-// default ones. Its bit in a submitter's grants inverts that of the namespace.
+// default ones. So do its approvers, separately. Its bit in a submitter's grants inverts that of the namespace.
 
 // Limits of the namespaces of one cluster.
 const (

@@ -131,7 +131,7 @@ func listAuthority(ledger *Ledger, submitterID string) (permitted []string) {
 	for _, keyID := range merchantIDs {
 		number, _ := ledger.FindActiveKey([]byte(keyID))
 		for _, amount := range amounts {
-			if ledger.AuthorizeEntry(receipt.TypeRequest, submitter, number, nil) == nil && ledger.getLimits(number).checkAmount(0, spender{ledger.table, number}, amount) == nil {
+			if ledger.AuthorizeEntry(receipt.TypeRequest, submitter, number, nil) == nil && new(ledger.getRules(number)).judgeAmount(0, spender{table: ledger.table, number: number}, amount, new(RequestApprovals)) < refuseUnapproved {
 				permitted = append(permitted, fmt.Sprint(keyID, amount))
 			}
 		}

@@ -38,8 +38,11 @@ const (
 	// KindPrecondition changes nothing. It can only be the last operation; see AddPrecondition.
 	KindPrecondition Kind = 17
 	// KindActivateRules is the only operation of its proposal; see FindActivation.
-	KindActivateRules   Kind = 18
-	KindCreateNamespace Kind = 19
+	KindActivateRules     Kind = 18
+	KindCreateNamespace   Kind = 19
+	KindSetApprovers      Kind = 20
+	KindRemoveApprover    Kind = 21
+	KindSetApproverLimits Kind = 22
 )
 
 // kindSpec holds a kind's quorum and says which fields of Operation it uses.
@@ -48,14 +51,14 @@ type kindSpec struct {
 	quorum                              int
 	hasSubmitter, hasPublicKey, hasKeys bool
 	// hasOwner means either a submitter or keys.
-	hasOwner bool
+	hasOwner, hasLimit bool
 	// firstRules is the block version that introduced the kind, or 0 if that is below 3.
 	firstRules uint8
 }
 
 // Adding authority takes a quorum. Removing it takes only enough operators to
-// include an honest one. set-limits and set-prefix can do either, which the ledger
-// judges when it applies them.
+// include an honest one. set-limits, set-approver-limits and set-prefix can do either,
+// which the ledger judges when it applies them.
 var kindSpecs = map[Kind]kindSpec{
 	KindCreateKeys:      {name: "create-keys", quorum: protocol.Quorum, hasKeys: true},
 	KindAddSubmitter:    {name: "add-submitter", quorum: protocol.Quorum, hasSubmitter: true, hasPublicKey: true},
@@ -64,7 +67,7 @@ var kindSpecs = map[Kind]kindSpec{
 	KindGrantKeys:       {name: "grant-keys", quorum: protocol.Quorum, hasSubmitter: true, hasKeys: true},
 	KindFreezeKeys:      {name: "freeze-keys", quorum: protocol.WeakQuorum, hasKeys: true},
 	KindUnfreezeKeys:    {name: "unfreeze-keys", quorum: protocol.Quorum, hasKeys: true},
-	KindSetLimits:       {name: "set-limits", quorum: protocol.WeakQuorum, hasOwner: true},
+	KindSetLimits:       {name: "set-limits", quorum: protocol.WeakQuorum, hasOwner: true, hasLimit: true},
 	KindRemoveLimits:    {name: "remove-limits", quorum: protocol.Quorum, hasOwner: true},
 	KindWithdrawKeys:    {name: "withdraw-keys", quorum: protocol.WeakQuorum, hasSubmitter: true, hasKeys: true},
 	KindSetPrefix:       {name: "set-prefix", quorum: protocol.WeakQuorum, hasSubmitter: true},
@@ -76,6 +79,10 @@ var kindSpecs = map[Kind]kindSpec{
 	KindActivateRules:   {name: "activate-rules", quorum: protocol.Quorum, firstRules: protocol.BlockVersion5},
 	KindCreateNamespace: {name: "create-namespace", quorum: protocol.Quorum, hasKeys: true, firstRules: protocol.BlockVersion5},
 	KindCancelChange:    {name: "cancel-change", quorum: protocol.WeakQuorum},
+
+	KindSetApprovers:      {name: "set-approvers", quorum: protocol.Quorum, hasOwner: true, hasLimit: true, firstRules: protocol.BlockVersion5},
+	KindRemoveApprover:    {name: "remove-approver", quorum: protocol.WeakQuorum, hasPublicKey: true, firstRules: protocol.BlockVersion5},
+	KindSetApproverLimits: {name: "set-approver-limits", quorum: protocol.WeakQuorum, hasOwner: true, hasLimit: true, firstRules: protocol.BlockVersion5},
 }
 
 // String returns the kind's name on the command line.
@@ -90,7 +97,7 @@ type Operation struct {
 	PublicKey   ed25519.PublicKey
 	// KeyPatterns holds key IDs, ranges of key IDs and namespaces.
 	KeyPatterns []string
-	// Limit belongs to KindSetLimits, and Prefix to KindSetPrefix.
+	// Limit belongs to the kinds with hasLimit, and Prefix to KindSetPrefix.
 	Limit  Limit
 	Prefix string
 	// Epoch belongs to KindChangeMembers and KindCancelChange, and Parties to the former.
@@ -109,6 +116,8 @@ type Operation struct {
 	ExcludedParties protocol.PartySet
 	// MaxKeys belongs to KindCreateNamespace.
 	MaxKeys uint64
+	// Approvers belongs to KindSetApprovers.
+	Approvers ApproverList
 
 	keyIDs []string // KeyPatterns expanded; set by parseOperation
 }
@@ -161,7 +170,7 @@ func SetLimits(submitterID string, keyIDs []string, limit Limit) Operation {
 	return Operation{Kind: KindSetLimits, SubmitterID: submitterID, KeyPatterns: compressKeyIDs(keyIDs), Limit: limit}
 }
 
-// RemoveLimits removes all limits of a submitter or, if submitterID is empty, of
+// RemoveLimits removes all limits and approvers of a submitter or, if submitterID is empty, of
 // each of keyIDs.
 func RemoveLimits(submitterID string, keyIDs []string) Operation {
 	return Operation{Kind: KindRemoveLimits, SubmitterID: submitterID, KeyPatterns: compressKeyIDs(keyIDs)}
@@ -177,7 +186,7 @@ func (o *Operation) ListKeyIDs() []string { return o.keyIDs }
 
 // marshalFields writes kind (1), submitter_id (1 + n), public key (1 + n) and the key
 // patterns (3 + n, each 1 + n). Fields that the kind does not use are empty.
-// KindSetLimits appends its limit (19), and KindSetPrefix its prefix (1 + n).
+// A kind with a limit appends it (19), KindSetApprovers then its ApproverList, and KindSetPrefix its prefix (1 + n).
 // KindCancelChange appends its epoch (4), and KindChangeMembers that, the moved parties (1)
 // and the parties. KindVoidPayouts appends since_ms (8), and KindPrecondition its digest (32).
 // KindActivateRules appends its block version (1) and the excluded parties (1), and
@@ -191,8 +200,11 @@ func (o *Operation) marshalFields(builder *cryptobyte.Builder) {
 			addShortBytes(list, []byte(pattern))
 		}
 	})
-	if o.Kind == KindSetLimits {
+	if kindSpecs[o.Kind].hasLimit {
 		o.Limit.marshalFields(builder)
+	}
+	if o.Kind == KindSetApprovers {
+		o.Approvers.marshalFields(builder)
 	}
 	if o.Kind == KindSetPrefix {
 		addShortBytes(builder, []byte(o.Prefix))
@@ -253,8 +265,11 @@ func parseOperation(input *cryptobyte.String) (Operation, error) {
 		(operation.Kind == KindSetPrefix && !input.ReadUint8LengthPrefixed(&prefix)) || !operation.readNumbers(input) {
 		return operation, errors.New("encoding is truncated")
 	}
-	if operation.Kind == KindSetLimits && !operation.Limit.readFields(input) {
+	if kindSpecs[operation.Kind].hasLimit && !operation.Limit.readFields(input) {
 		return operation, errors.New("limit is truncated, or has an invalid currency or amount")
+	}
+	if operation.Kind == KindSetApprovers && !operation.Approvers.readFields(input) {
+		return operation, errors.New("list of approvers is truncated")
 	}
 	operation.SubmitterID, operation.PublicKey, operation.Prefix = string(submitterID), ed25519.PublicKey(publicKey), string(prefix)
 	for !patterns.Empty() {
@@ -304,6 +319,9 @@ func (o *Operation) validateFields() error {
 		if err := protocol.ValidateRequestID(o.Prefix); err != nil {
 			return fmt.Errorf("prefix must be a valid request ID: %w", err)
 		}
+	}
+	if o.Kind == KindSetApprovers {
+		return o.Approvers.validateFields()
 	}
 	if spec.hasPublicKey {
 		return validatePublicKey(o.PublicKey)

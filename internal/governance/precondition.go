@@ -37,7 +37,8 @@ func (l *Ledger) AddPrecondition(operations []Operation) ([]Operation, error) {
 
 // CanLiftRestriction reports whether an operation of this kind can need a precondition.
 func (k Kind) CanLiftRestriction() bool {
-	return k.AlwaysLiftsRestriction() || k == KindGrantKeys || k == KindSetLimits || k == KindSetPrefix || k == KindChangeMembers
+	return k.AlwaysLiftsRestriction() || k == KindGrantKeys || k == KindSetLimits || k == KindSetPrefix || k == KindChangeMembers ||
+		k == KindSetApprovers || k == KindSetApproverLimits
 }
 
 // AlwaysLiftsRestriction reports whether an operation of this kind is of no use without a precondition.
@@ -81,6 +82,9 @@ func (p *permissions) listRevisions(operation *Operation, addsSubmitter bool) (r
 	if existing := p.submitters[operation.SubmitterID]; existing != nil {
 		submitter = *existing
 	}
+	for _, key := range operation.Approvers.Keys {
+		revisions = append(revisions, p.approverRemovals[key])
+	}
 	switch kind := operation.Kind; {
 	case kind == KindUnfreezeKeys:
 		for _, keyID := range operation.keyIDs {
@@ -95,7 +99,7 @@ func (p *permissions) listRevisions(operation *Operation, addsSubmitter bool) (r
 			}
 		}
 	case kindSpecs[kind].hasOwner:
-		return []uint64{submitter.limitsRevision}
+		return append(revisions, submitter.limitsRevision)
 	case kind == KindRotateSubmitter:
 		return []uint64{submitter.keySinceMS}
 	case kind == KindGrantKeys:

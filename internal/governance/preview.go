@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/purlane/custody/receipt"
@@ -12,7 +13,9 @@ type PayoutCheck func(*receipt.Payout) error
 // NewPayoutCheck returns a check of payouts that submitterID sends at one time. It
 // charges them to l. An empty submitterID stands for one without restrictions.
 // It assumes that every key of a namespace exists, and passes each to addDerivedKey once.
-func (l *Ledger) NewPayoutCheck(submitterID string, addDerivedKey func(keyID string)) (PayoutCheck, error) {
+// A payout that needs approval is passed to checkApproval with its ErrApprovalRequired. If that
+// returns nil, the payout counts as approved.
+func (l *Ledger) NewPayoutCheck(submitterID string, addDerivedKey func(keyID string), checkApproval func(*receipt.Payout, error) error) (PayoutCheck, error) {
 	submitter := &Submitter{hasAllKeys: true}
 	if submitterID != "" {
 		submitter = l.submitters[submitterID]
@@ -29,6 +32,13 @@ func (l *Ledger) NewPayoutCheck(submitterID string, addDerivedKey func(keyID str
 		if err := l.AuthorizeEntry(receipt.TypeRequest, submitter, number, []byte(payout.RequestID)); err != nil {
 			return fmt.Errorf("key %s: %w", payout.KeyID, err)
 		}
-		return l.ChargeAmount(0, submitter, number, payout.Amount)
+		err := l.ChargeAmount(0, submitter, number, payout.Amount, RequestApprovals{})
+		if !errors.Is(err, ErrApprovalRequired) {
+			return err
+		}
+		if err := checkApproval(payout, err); err != nil {
+			return err
+		}
+		return l.ChargeAmount(0, submitter, number, payout.Amount, RequestApprovals{isAssumed: true})
 	}, nil
 }

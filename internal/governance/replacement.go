@@ -6,7 +6,7 @@ import (
 )
 
 // BuildReplacement returns the operations that revoke the submitter oldID, if it is
-// not revoked yet, and give its grants, limits and prefix to the new submitter newID.
+// not revoked yet, and give its grants, limits, approvers and prefix to the new submitter newID.
 // The new submitter's daily totals start at zero.
 func (l *Ledger) BuildReplacement(oldID, newID string, key ed25519.PublicKey) ([]Operation, error) {
 	old := l.submitters[oldID]
@@ -23,6 +23,12 @@ func (l *Ledger) BuildReplacement(oldID, newID string, key ed25519.PublicKey) ([
 	}
 	for _, limit := range old.limits {
 		operations = append(operations, SetLimits(newID, nil, limit.Limit))
+	}
+	// Approvers who are fewer than their quorum can approve nothing.
+	if set := old.approvers; set != nil && set.isQuorumPossible() {
+		for _, limit := range set.limits {
+			operations = append(operations, SetApprovers(newID, nil, set.ApproverList, limit.Limit))
+		}
 	}
 	if old.prefix != "" {
 		operations = append(operations, SetPrefix(newID, old.prefix))

@@ -26,12 +26,22 @@ func (t *transaction) recordWidening(subject string, sinceMS uint64) error {
 // It judges widening against originalRules, which applied before the proposal, so that
 // one proposal can give an unlimited owner several currencies.
 func (t *transaction) changeRules(owner string, rules *spendingRules, originalRules spendingRules, operation *Operation) error {
-	limits, original := &rules.limits, originalRules.limits
-	if operation.Kind == KindRemoveLimits {
-		*limits = nil
-		return t.recordWidening("the limits of "+owner, original.getLastChangeMS())
+	switch operation.Kind {
+	case KindRemoveLimits:
+		if rules.approvers != nil {
+			rules.limitsRevision = t.getNextRevision(rules.limitsRevision)
+		}
+		rules.limits, rules.approvers = nil, nil
+		return t.recordWidening("the limits of "+owner, originalRules.limits.getLastChangeMS())
+	case KindSetApprovers, KindSetApproverLimits:
+		return t.changeApprovers(owner, rules, originalRules, operation)
+	default:
+		return t.setLimit(owner, &rules.limits, &rules.limitsRevision, originalRules.limits, operation.Limit)
 	}
-	limit := operation.Limit
+}
+
+// setLimit replaces the element of limits in the currency of limit, and advances revision unless that only widens original.
+func (t *transaction) setLimit(owner string, limits *limitSet, revision *uint64, original limitSet, limit Limit) error {
 	*limits = slices.Clone(*limits)
 	if current := limits.findLimit(limit.Currency); current != nil {
 		current.Limit, current.sinceMS = limit, t.timestampMS
@@ -47,7 +57,7 @@ func (t *transaction) changeRules(owner string, rules *spendingRules, originalRu
 	}
 	widens := len(original) > 0 && limit.isWiderThan(previous.Limit)
 	if t.rulesVersion >= protocol.BlockVersion4 && (!widens || previous.isWiderThan(limit)) {
-		rules.limitsRevision = t.getNextRevision(rules.limitsRevision)
+		*revision = t.getNextRevision(*revision)
 	}
 	if widens {
 		return t.recordWidening(fmt.Sprintf("the %s limit of %s", limit.Currency, owner), previous.sinceMS)

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
+	"github.com/purlane/custody/internal/approval"
 	"github.com/purlane/custody/internal/governance/keytable"
 	"github.com/purlane/custody/internal/protocol"
 )
@@ -231,6 +232,7 @@ func readLimits(input *cryptobyte.String, limits *limitSet) (spending []pastSpen
 // MarshalRules writes the state that exists only after a rules entry: its block
 // version, and the voids after a count. From block version 4, the revisions of the
 // limits of all keys and of all submitters follow, in the order of MarshalSnapshot.
+// From block version 5, the approvers follow.
 func (l *Ledger) MarshalRules(builder *cryptobyte.Builder) {
 	builder.AddUint8(l.rulesVersion)
 	voids := l.ListVoids()
@@ -243,19 +245,77 @@ func (l *Ledger) MarshalRules(builder *cryptobyte.Builder) {
 	for _, revision := range l.listLimitsRevisions() {
 		builder.AddUint64(*revision)
 	}
+	if l.rulesVersion >= protocol.BlockVersion5 {
+		l.marshalApprovers(builder)
+	}
 }
 
 func (l *Ledger) listLimitsRevisions() (revisions []*uint64) {
 	if l.rulesVersion < protocol.BlockVersion4 {
 		return nil
 	}
-	for ordinal := range l.keys {
-		revisions = append(revisions, &l.keys[ordinal].limitsRevision)
-	}
-	for _, id := range slices.Sorted(maps.Keys(l.submitters)) {
-		revisions = append(revisions, &l.submitters[id].limitsRevision)
+	for _, rules := range l.listAllRules() {
+		revisions = append(revisions, &rules.limitsRevision)
 	}
 	return revisions
+}
+
+// listAllRules returns the rules of all keys and of all submitters, in the order of MarshalSnapshot.
+func (p *permissions) listAllRules() []*spendingRules {
+	all := make([]*spendingRules, 0, len(p.keys)+len(p.submitters))
+	for ordinal := range p.keys {
+		all = append(all, &p.keys[ordinal].spendingRules)
+	}
+	for _, id := range slices.Sorted(maps.Keys(p.submitters)) {
+		all = append(all, &p.submitters[id].spendingRules)
+	}
+	return all
+}
+
+// marshalApprovers writes each approver's key (32) with its revision (8), and then for each owner with approvers its
+// position in listAllRules (4), its ApproverList and their limits. Both lists have a count. The tables have the spending.
+func (l *Ledger) marshalApprovers(builder *cryptobyte.Builder) {
+	builder.AddUint32(uint32(len(l.approverRemovals)))
+	for _, key := range slices.SortedFunc(maps.Keys(l.approverRemovals), compareArrays) {
+		builder.AddBytes(key[:])
+		builder.AddUint64(l.approverRemovals[key])
+	}
+	all, ownerCount := l.listAllRules(), uint32(0)
+	for _, rules := range all {
+		if rules.approvers != nil {
+			ownerCount++
+		}
+	}
+	builder.AddUint32(ownerCount)
+	for position, rules := range all {
+		if rules.approvers != nil {
+			builder.AddUint32(uint32(position))
+			rules.approvers.marshalFields(builder)
+			rules.approvers.limits.marshalLimits(builder, spender{number: keytable.Absent})
+		}
+	}
+}
+
+func (l *Ledger) readApprovers(input *cryptobyte.String) bool {
+	readRemoval := func(input *cryptobyte.String) bool {
+		var key approval.PublicKey
+		var revision uint64
+		ok := input.CopyBytes(key[:]) && input.ReadUint64(&revision)
+		l.approverRemovals[key] = revision
+		return ok
+	}
+	all := l.listAllRules()
+	readOwner := func(input *cryptobyte.String) bool {
+		var position uint32
+		set := new(approverSet)
+		if !input.ReadUint32(&position) || int(position) >= len(all) || !set.readFields(input) || set.Quorum == 0 || len(set.Keys) > approval.MaxApprovers {
+			return false
+		}
+		all[position].approvers = set
+		_, ok := readLimits(input, &set.limits)
+		return ok
+	}
+	return ReadLists(input, readRemoval, readOwner)
 }
 
 // ReadRules reads the output of MarshalRules.
@@ -265,7 +325,7 @@ func (l *Ledger) ReadRules(input *cryptobyte.String) bool {
 	for _, revision := range l.listLimitsRevisions() {
 		ok = ok && input.ReadUint64(revision)
 	}
-	return ok
+	return ok && (l.rulesVersion < protocol.BlockVersion5 || l.readApprovers(input))
 }
 
 func (l *Ledger) readVoid(input *cryptobyte.String) bool {

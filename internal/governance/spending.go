@@ -15,18 +15,38 @@ import (
 type spender struct {
 	table  *keytable.Table
 	number keytable.Number
+	// isApproved selects the owner's second total, which its approvers' limits bound.
+	isApproved bool
+}
+
+func (s spender) selectApproved() spender {
+	s.isApproved = true
+	return s
+}
+
+// getWindowName returns the currency under which the table has the total. That of approved
+// payouts starts with a lower-case letter, which no currency does.
+func (s spender) getWindowName(currency receipt.Currency) receipt.Currency {
+	if s.isApproved {
+		currency[0] += 'a' - 'A'
+	}
+	return currency
 }
 
 func findSpender(table *keytable.Table, id string) spender {
 	number, _ := table.Find([]byte(id))
-	return spender{table, number}
+	return spender{table: table, number: number}
 }
 
 func (s spender) getSpent(currency receipt.Currency, timestampMS uint64) uint64 {
 	if s.number == keytable.Absent {
 		return 0
 	}
-	return s.table.GetSpent(s.number, currency, timestampMS)
+	return s.table.GetSpent(s.number, s.getWindowName(currency), timestampMS)
+}
+
+func (s spender) addSpending(amount receipt.Amount, timestampMS uint64) {
+	s.table.AddSpending(s.number, receipt.Amount{Currency: s.getWindowName(amount.Currency), MinorUnits: amount.MinorUnits}, timestampMS)
 }
 
 func (s spender) listBuckets(currency receipt.Currency) []keytable.Bucket {

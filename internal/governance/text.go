@@ -74,7 +74,7 @@ func decodePEM(text []byte, blockType string) ([]byte, error) {
 // readable form. The caller must have checked that it is for membership's cluster.
 func (p *Proposal) Describe(membership *protocol.Membership) string {
 	quorum := fmt.Sprintf("%d of %d operators", p.GetQuorum(), protocol.PartyCount)
-	if p.GetQuorum() < protocol.Quorum && slices.ContainsFunc(p.Operations, func(o Operation) bool { return o.Kind == KindSetLimits || o.Kind == KindSetPrefix }) {
+	if p.GetQuorum() < protocol.Quorum && slices.ContainsFunc(p.Operations, func(o Operation) bool { return kindSpecs[o.Kind].hasLimit || o.Kind == KindSetPrefix }) {
 		quorum += fmt.Sprintf(", or %d if it permits anything that is refused when it is applied", protocol.Quorum)
 	}
 	var text strings.Builder
@@ -96,10 +96,12 @@ func (p *Proposal) Describe(membership *protocol.Membership) string {
 	return text.String()
 }
 
+func (k Kind) changesOwnerLimits() bool { return k == KindSetLimits || k == KindRemoveLimits }
+
 // setsLimitsOf reports whether the last operation on the limits of name sets one.
 func (p *Proposal) setsLimitsOf(name string) bool {
 	for _, operation := range slices.Backward(p.Operations) {
-		if kindSpecs[operation.Kind].hasOwner && slices.Contains(operation.keyIDs, name) {
+		if operation.Kind.changesOwnerLimits() && slices.Contains(operation.keyIDs, name) {
 			return operation.Kind == KindSetLimits
 		}
 	}
@@ -117,6 +119,8 @@ func (o *Operation) describeNamespaces(text *strings.Builder) {
 		writeField(text, "namespace", "the submitter can create keys in it and use all its keys, including any that were withdrawn singly", "its limit applies to each key, "+multiplied)
 	case KindSetLimits:
 		writeField(text, "namespace", "the limit applies to each key, "+multiplied, "a key that has its own limits keeps them")
+	case KindSetApprovers, KindSetApproverLimits:
+		writeField(text, "namespace", "the limit applies to each key, "+multiplied, "a key that has its own approvers keeps them")
 	case KindRemoveLimits:
 		writeField(text, "namespace", "a key that has its own limits keeps them")
 	case KindUnfreezeKeys:
@@ -146,6 +150,18 @@ func (o *Operation) describeFields(text *strings.Builder) {
 	case KindSetLimits:
 		writeField(text, "new limit", o.DescribeValue())
 		writeField(text, "refused", "currencies without a limit, and messages that are not payouts")
+	case KindSetApprovers:
+		writeField(text, "approvers", fmt.Sprintf("%d of %d", o.Approvers.Quorum, len(o.Approvers.Keys)))
+		for _, key := range o.Approvers.Keys {
+			writeField(text, "public key", key.String())
+		}
+		writeField(text, "if approved", o.describeLimit())
+		writeField(text, "effect", "they can approve payouts beyond the owner's limits; an owner without limits needs no approval",
+			"they replace the owner's approvers, and keep the limits in other currencies only if the keys and the quorum are unchanged")
+	case KindSetApproverLimits:
+		writeField(text, "if approved", o.describeLimit())
+	case KindRemoveApprover:
+		writeField(text, "effect", "its approvals count for no key or submitter any more, and every quorum stays as it is")
 	case KindRemoveLimits:
 		writeField(text, "new limit", o.DescribeValue())
 		if o.SubmitterID == "" {
@@ -169,11 +185,21 @@ func (o *Operation) describeFields(text *strings.Builder) {
 	}
 }
 
-// DescribeValue returns the limit, prefix, time or version that the operation sets, or "".
+func (o *Operation) describeLimit() string {
+	return describeLimits(limitSet{{Limit: o.Limit}}.listBounds())[0]
+}
+
+// DescribeValue returns the limit, approvers, prefix, time or version that the operation sets, or "".
 func (o *Operation) DescribeValue() string {
 	switch o.Kind {
 	case KindSetLimits:
-		return describeLimits(limitSet{{Limit: o.Limit}}.listBounds())[0]
+		return o.describeLimit()
+	case KindSetApprovers:
+		return fmt.Sprintf("%d of the approvers %s, for %s", o.Approvers.Quorum, o.Approvers.Keys, o.describeLimit())
+	case KindSetApproverLimits:
+		return "if approved, " + o.describeLimit()
+	case KindRemoveApprover:
+		return "approver " + base64.StdEncoding.EncodeToString(o.PublicKey)
 	case KindRemoveLimits:
 		return "no spending limits: any amount and any message"
 	case KindSetPrefix:
@@ -193,7 +219,7 @@ func (o *Operation) DescribeValue() string {
 func (p *Proposal) countUnlimitedKeys() (keyCount int) {
 	isLimited := map[string]bool{}
 	for i := range p.Operations {
-		if operation := &p.Operations[i]; kindSpecs[operation.Kind].hasOwner {
+		if operation := &p.Operations[i]; operation.Kind.changesOwnerLimits() {
 			for _, keyID := range operation.keyIDs {
 				isLimited[keyID] = operation.Kind == KindSetLimits
 			}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/big"
 
+	"github.com/purlane/custody/internal/approval"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -32,6 +33,10 @@ func (t *transaction) applyOperation(operation *Operation) error {
 		return t.forEachKey(operation.keyIDs, t.freezeKey)
 	case KindUnfreezeKeys:
 		return t.forEachKey(operation.keyIDs, t.unfreezeKey)
+	case KindRemoveApprover:
+		return t.removeApprover(approval.PublicKey(operation.PublicKey))
+	case KindSetApprovers:
+		return cmp.Or(t.registerApprovers(operation.Approvers.Keys), t.changeOwner(operation))
 	case KindAddSubmitter:
 		return t.addSubmitter(operation)
 	case KindChangeMembers, KindChangeMembersV2, KindCancelChange:
@@ -39,11 +44,15 @@ func (t *transaction) applyOperation(operation *Operation) error {
 	case KindPrecondition, KindActivateRules:
 		return nil
 	default:
-		if kindSpecs[operation.Kind].hasOwner && operation.SubmitterID == "" {
-			return t.changeKeyRules(operation)
-		}
-		return t.changeSubmitter(operation)
+		return t.changeOwner(operation)
 	}
+}
+
+func (t *transaction) changeOwner(operation *Operation) error {
+	if kindSpecs[operation.Kind].hasOwner && operation.SubmitterID == "" {
+		return t.changeKeyRules(operation)
+	}
+	return t.changeSubmitter(operation)
 }
 
 func (t *transaction) createKeys(keyIDs []string) error {
@@ -152,16 +161,27 @@ func (t *transaction) changeSubmitter(operation *Operation) error {
 }
 
 // registerPublicKey accepts each key once, so that a replaced or revoked key
-// never regains authority, and accepts no key that a custody party holds.
+// never regains authority, and accepts no key that a custody party or an approver holds.
 func (t *transaction) registerPublicKey(submitter *Submitter, operation *Operation) error {
 	publicKey := [ed25519.PublicKeySize]byte(operation.PublicKey)
+	if t.isApproverKey(publicKey) {
+		return fmt.Errorf("public key %x is or was the key of an approver", publicKey)
+	}
+	if err := t.checkUnusedKey(publicKey); err != nil {
+		return err
+	}
+	t.keyOwners[publicKey] = operation.SubmitterID
+	submitter.PublicKey, submitter.keySinceMS = publicKey[:], t.getNextRevision(submitter.keySinceMS)
+	return nil
+}
+
+// checkUnusedKey returns an error if publicKey is or was that of a submitter or of a party.
+func (t *transaction) checkUnusedKey(publicKey [ed25519.PublicKeySize]byte) error {
 	if owner, isUsed := t.keyOwners[publicKey]; isUsed {
 		return fmt.Errorf("public key is or was the key of submitter %q", owner)
 	}
 	if t.isPartyKey(cmp.Or(t.pending, t.membership), publicKey[:]) {
 		return fmt.Errorf("public key %x belongs to a custody party", publicKey)
 	}
-	t.keyOwners[publicKey] = operation.SubmitterID
-	submitter.PublicKey, submitter.keySinceMS = publicKey[:], t.getNextRevision(submitter.keySinceMS)
 	return nil
 }

@@ -6,6 +6,17 @@ package protocol
 type Allowances struct {
 	Key       []Allowance `json:"key"`
 	Submitter []Allowance `json:"submitter"`
+	// KeyApprovers and SubmitterApprovers are nil for an owner without approvers.
+	KeyApprovers       *Approvers `json:"key_approvers,omitempty"`
+	SubmitterApprovers *Approvers `json:"submitter_approvers,omitempty"`
+}
+
+// Approvers can lift the limits of a key or submitter, for payouts within their own Limits.
+type Approvers struct {
+	// Quorum of them must approve a payout. It exceeds their number if too many were removed.
+	Quorum     int         `json:"quorum"`
+	PublicKeys [][]byte    `json:"public_keys"`
+	Limits     []Allowance `json:"limits"`
 }
 
 // Allowance is the state of a spending limit in one currency. An amount is a

@@ -31,13 +31,15 @@ const (
 	seededEnvelopeVersion = 2
 	// privateEnvelopeVersion differs from it only in its frame, which also packs private payouts.
 	privateEnvelopeVersion = 3
+	// approvedEnvelopeVersion has that frame too, and adds approvals.
+	approvedEnvelopeVersion = 4
 
 	envelopeNonceSize = 16
 	envelopeContext   = "custody/envelope/v1"
 )
 
 func hasSeed(version byte) bool {
-	return version == seededEnvelopeVersion || version == privateEnvelopeVersion
+	return version >= seededEnvelopeVersion && version <= approvedEnvelopeVersion
 }
 
 // EnvelopeKind selects the format of an envelope's body.
@@ -82,8 +84,9 @@ func (k EnvelopeKind) getMaxRequests() int {
 // request_id (1 + n), key_id (1 + n) and salt ‖ message (2 + n), and the
 // submitter's signature (64). A submitter's other kinds have a random nonce (16)
 // after submitter_id, so that no call gets the outcome of an earlier one. Their
-// requests have only the fields that Request describes. Versions 2 and 3 have a seed (32)
-// after submitter_id, from which all its salts derive.
+// requests have only the fields that Request describes. Versions 2 to 4 have a seed (32)
+// after submitter_id, from which all its salts derive. Version 4 has its approvals (n) and
+// their size (4) between the last request and the signature.
 type Envelope struct {
 	Bytes []byte
 	// Frame is what is sent and stored in place of Bytes. It depends on Bytes alone,
@@ -99,6 +102,8 @@ type Envelope struct {
 	// SubmitterID and Requests are set only if Kind.HasSubmitter.
 	SubmitterID string
 	Requests    []Request
+	// Approvals is the section that package approval reads. Nothing here checks its content.
+	Approvals []byte
 
 	contentHash [32]byte
 	signature   []byte
@@ -127,7 +132,11 @@ func ParseEnvelopeWithoutFrame(data []byte) (*Envelope, error) {
 		if len(envelope.Body) <= ed25519.SignatureSize {
 			return nil, errors.New("envelope is too short for a signature")
 		}
-		if err := envelope.parseRequests(data[:len(data)-ed25519.SignatureSize]); err != nil {
+		content, err := envelope.cutApprovals(data[:len(data)-ed25519.SignatureSize])
+		if err == nil {
+			err = envelope.parseRequests(content)
+		}
+		if err != nil {
 			return nil, err
 		}
 	case envelope.Kind != KindGovernance && envelope.Kind != KindCeremony:
@@ -143,7 +152,7 @@ func parseHeader(data []byte) (*Envelope, error) {
 		return nil, fmt.Errorf("envelope has %d bytes, expected %d to %d", len(data), EnvelopeHeaderSize+1, MaxEnvelopeSize)
 	}
 	if data[0] != envelopeVersion && (!hasSeed(data[0]) || EnvelopeKind(data[1]) != KindRequests) {
-		return nil, fmt.Errorf("envelope has version %d, expected %d, or up to %d for requests", data[0], envelopeVersion, privateEnvelopeVersion)
+		return nil, fmt.Errorf("envelope has version %d, expected %d, or up to %d for requests", data[0], envelopeVersion, approvedEnvelopeVersion)
 	}
 	return &Envelope{Bytes: data, Kind: EnvelopeKind(data[1]), NotAfterMS: binary.BigEndian.Uint64(data[2:]), Body: data[EnvelopeHeaderSize:]}, nil
 }
@@ -223,7 +232,7 @@ func (e *Envelope) GetRetainedSize() int {
 // GetMinRulesVersion returns the block version that must be active before a replica accepts the
 // envelope, or 0. Until then a party can go back to a program that cannot read it.
 func (e *Envelope) GetMinRulesVersion() uint8 {
-	if e.Bytes[0] == privateEnvelopeVersion || e.Kind == KindKeys {
+	if e.Bytes[0] >= privateEnvelopeVersion || e.Kind == KindKeys {
 		return BlockVersion5
 	}
 	return 0

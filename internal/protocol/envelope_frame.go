@@ -16,14 +16,14 @@ import (
 //
 // A packed frame is packedFrameVersion (1), the envelope's size (4), the number of
 // requests (2), the envelope's bytes before its first request (1 + n), the
-// signature (64) and the requests as a textcode stream.
+// signature (64), in an envelope of version 4 the approvals (4 + n), and the requests as a textcode stream.
 //
 // Only request IDs and key IDs, which the log publishes, refer to the previous
 // request. Each message is packed by itself, so a caller who chooses one message and
 // sees the frame's size cannot test guesses about the others.
 const (
 	packedFrameVersion = 0x81
-	// privateFrameVersion takes its place for an envelope of privateEnvelopeVersion.
+	// privateFrameVersion takes its place for an envelope of privateEnvelopeVersion or later.
 	privateFrameVersion   = 0x82
 	packedFrameHeaderSize = 1 + 4 + 2 + 1
 
@@ -119,6 +119,7 @@ func unpackFrame(frame []byte) (*Envelope, error) {
 	if len(rest) > 0 || envelope.Kind != KindRequests || frame[0] != getFrameVersion(header[0]) || requestCount == 0 || requestCount > envelope.getMaxRequests() {
 		return nil, errMalformedFrame
 	}
+	approvals := unpackApprovals(reader, header[0])
 	var salts []byte
 	if seed != nil {
 		salts = deriveSalts(seed, requestCount)
@@ -148,6 +149,10 @@ func unpackFrame(frame []byte) (*Envelope, error) {
 		request.Opening, previous = data[request.OpeningOffset:], request
 		binary.BigEndian.PutUint16(data[request.OpeningOffset-2:], uint16(len(request.Opening)))
 	}
+	if approvals != nil {
+		data = appendApprovals(data, approvals)
+		envelope.Approvals = data[len(data)-approvalsSizeBytes-len(approvals):][:len(approvals)]
+	}
 	if !reader.ReadEnd() || len(data)+len(signature) != size {
 		return nil, errMalformedFrame
 	}
@@ -157,7 +162,7 @@ func unpackFrame(frame []byte) (*Envelope, error) {
 }
 
 func getFrameVersion(envelopeVersion byte) byte {
-	if envelopeVersion == privateEnvelopeVersion {
+	if envelopeVersion >= privateEnvelopeVersion {
 		return privateFrameVersion
 	}
 	return packedFrameVersion
@@ -190,6 +195,10 @@ func (e *Envelope) appendPackedFrame(frame []byte) []byte {
 	writer := textcode.NewWriter(append(frame, byte(len(header))))
 	writer.WriteBytes(header)
 	writer.WriteBytes(e.signature)
+	if e.Approvals != nil {
+		writer.WriteBytes(binary.BigEndian.AppendUint32(nil, uint32(len(e.Approvals))))
+		writer.WriteBytes(e.Approvals)
+	}
 	previous := new(Request)
 	for position := range e.Requests {
 		request := &e.Requests[position]

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/purlane/custody/internal/approval"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/tlog/epochs"
 	"github.com/purlane/custody/receipt"
@@ -50,9 +51,20 @@ func (e *Engine) runEnvelope(kind protocol.EnvelopeKind, items []item) {
 	if len(items) == 0 {
 		return
 	}
+	e.removeUselessApprovals(items)
+	e.sendItems(startedAt, kind, items, releaseBytes, endFlight)
+}
+
+// sendItems returns once each of items has its result. It uses one envelope, unless their approvals exceed its limits.
+func (e *Engine) sendItems(startedAt time.Time, kind protocol.EnvelopeKind, items []item, releaseBytes, endFlight func()) {
+	approvals, isFitting := collectApprovals(items)
+	if !isFitting {
+		e.sendHalves(startedAt, kind, items, releaseBytes, endFlight)
+		return
+	}
 	sent := &envelope{
 		engine: e, kind: kind, items: items, releaseBytes: releaseBytes, endFlight: endFlight,
-		encoded:    e.encodeEnvelope(kind, items),
+		encoded:    e.encodeEnvelope(kind, items, approvals),
 		isResolved: make([]bool, len(items)),
 		openCount:  len(items),
 	}
@@ -89,7 +101,7 @@ func (e *Engine) removeAbandoned(items []item) []item {
 	return items
 }
 
-func (e *Engine) encodeEnvelope(kind protocol.EnvelopeKind, items []item) *protocol.Envelope {
+func (e *Engine) encodeEnvelope(kind protocol.EnvelopeKind, items []item, approvals *approval.SectionBuilder) *protocol.Envelope {
 	builder := protocol.NewEnvelopeBuilderOfKind(kind, e.config.SubmitterID)
 	isPrivate := func(candidate item) bool { return receipt.IsPrivate(candidate.Message) }
 	if kind == protocol.KindRequests && slices.ContainsFunc(items, isPrivate) && e.readiness.hasActiveRules(protocol.BlockVersion5) {
@@ -100,6 +112,7 @@ func (e *Engine) encodeEnvelope(kind protocol.EnvelopeKind, items []item) *proto
 			panic(fmt.Sprintf("sdk: request %d of %d exceeds an envelope limit", i, len(items)))
 		}
 	}
+	builder.AddApprovals(approvals.Encode())
 	encoded, err := protocol.ParseEnvelope(builder.Sign(e.clusterID, time.Now().Add(protocol.DefaultEnvelopeLifetime), e.config.SubmitterKey))
 	if err != nil {
 		panic(fmt.Sprintf("sdk: the envelope of %d validated requests is invalid: %v", len(items), err))

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/purlane/custody/internal/approval"
 	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
@@ -93,7 +94,7 @@ func TestPrivatePackingNeedsThreeReportsOfItsRules(t *testing.T) {
 	for party := protocol.PartyID(1); party <= protocol.WeakQuorum; party++ {
 		engine.readiness.recordAnswer(party, &wire.Readiness{RulesVersion: protocol.BlockVersion5}, time.Time{})
 		engine.readiness.recordAnswer(party+protocol.WeakQuorum, &wire.Readiness{RulesVersion: protocol.BlockVersion4}, time.Time{})
-		if version := engine.encodeEnvelope(protocol.KindRequests, items).GetMinRulesVersion(); (version != 0) != (party == protocol.WeakQuorum) {
+		if version := engine.encodeEnvelope(protocol.KindRequests, items, new(approval.SectionBuilder)).GetMinRulesVersion(); (version != 0) != (party == protocol.WeakQuorum) {
 			t.Errorf("the envelope needs the rules %d after %d reports", version, party)
 		}
 	}

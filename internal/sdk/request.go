@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/purlane/custody/internal/approval"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
@@ -15,6 +16,8 @@ type Request struct {
 	RequestID string
 	KeyID     string
 	Message   []byte
+	// Approvals has at most approval.MaxPerRequest elements. Those that cover Message are sent with it.
+	Approvals []*approval.Approval
 }
 
 // getLoad returns the work that the request adds to an envelope, without its response.

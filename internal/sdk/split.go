@@ -94,7 +94,8 @@ func (v *envelope) takePart(positions []uint32) *envelope {
 	if len(positions) == 0 {
 		part.abort(nil)
 	} else {
-		part.encoded = v.engine.encodeEnvelope(v.kind, part.items)
+		approvals, _ := collectApprovals(part.items) // A subset fits if the whole does.
+		part.encoded = v.engine.encodeEnvelope(v.kind, part.items, approvals)
 	}
 	return part
 }

@@ -166,7 +166,17 @@ func (c *Client) CancelRequest(ctx context.Context, request client.Request) (cli
 // SignBatch calls POST /v1/sign-batch. After an error with CodeUnavailable the
 // outcome of every request is unknown.
 func (c *Client) SignBatch(ctx context.Context, requests []client.Request) ([]client.Result, error) {
-	body, err := json.Marshal(map[string][]client.Request{"requests": requests}, allowInvalidUTF8)
+	batch := struct {
+		Requests  []client.Request   `json:"requests"`
+		Approvals []*client.Approval `json:"approvals,omitempty"`
+	}{requests, listApprovals(requests)}
+	if len(batch.Approvals) > 0 {
+		batch.Requests = slices.Clone(requests)
+		for i := range batch.Requests {
+			batch.Requests[i].Approvals = nil
+		}
+	}
+	body, err := json.Marshal(batch, allowInvalidUTF8)
 	if err != nil {
 		return nil, client.Errorf(client.CodeInvalidRequest, "encode requests: %w", err)
 	}
@@ -179,7 +189,28 @@ func (c *Client) SignPayouts(ctx context.Context, requests []client.Request) ([]
 	for position, request := range requests {
 		records[position] = request.Message
 	}
-	return c.requestResults(ctx, "/v1/payouts", slices.Concat([]byte(`{"payouts":[`), bytes.Join(records, []byte(",")), []byte("]}")), len(requests))
+	end := []byte("]}")
+	if approvals := listApprovals(requests); len(approvals) > 0 {
+		encoded, err := json.Marshal(approvals)
+		if err != nil {
+			return nil, client.Errorf(client.CodeInvalidRequest, "encode approvals: %w", err)
+		}
+		end = slices.Concat([]byte(`],"approvals":`), encoded, []byte("}"))
+	}
+	return c.requestResults(ctx, "/v1/payouts", slices.Concat([]byte(`{"payouts":[`), bytes.Join(records, []byte(",")), end), len(requests))
+}
+
+// listApprovals returns each approval of requests once, as it is: the caller narrows a large one. It stops
+// at a number that the gateway refuses.
+func listApprovals(requests []client.Request) (approvals []*client.Approval) {
+	for i := range requests {
+		for _, candidate := range requests[i].Approvals {
+			if len(approvals) <= client.MaxApprovals && !slices.Contains(approvals, candidate) {
+				approvals = append(approvals, candidate)
+			}
+		}
+	}
+	return approvals
 }
 
 func (c *Client) requestResults(ctx context.Context, path string, body []byte, expectedCount int) ([]client.Result, error) {

@@ -110,6 +110,8 @@ const (
 	// With CODE_UNKNOWN_KEY, for the creation of a key: its namespace is approved, but the
 	// generation of the root key has not ended. A later attempt can succeed.
 	Refusal_CAUSE_ROOT_PENDING Refusal_Cause = 4
+	// With CODE_LIMIT_EXCEEDED: a quorum of approvers can lift the limit. It consumes no ID.
+	Refusal_CAUSE_APPROVAL_REQUIRED Refusal_Cause = 5
 )
 
 // Enum value maps for Refusal_Cause.
@@ -120,6 +122,7 @@ var (
 		2: "CAUSE_OTHER_SPELLING",
 		3: "CAUSE_FIRST_PAYOUT_NOT_LOGGED",
 		4: "CAUSE_ROOT_PENDING",
+		5: "CAUSE_APPROVAL_REQUIRED",
 	}
 	Refusal_Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED":             0,
@@ -127,6 +130,7 @@ var (
 		"CAUSE_OTHER_SPELLING":          2,
 		"CAUSE_FIRST_PAYOUT_NOT_LOGGED": 3,
 		"CAUSE_ROOT_PENDING":            4,
+		"CAUSE_APPROVAL_REQUIRED":       5,
 	}
 )
 
@@ -241,7 +245,7 @@ var File_refusal_proto protoreflect.FileDescriptor
 const file_refusal_proto_rawDesc = "" +
 	"\n" +
 	"\rrefusal.proto\x12\n" +
-	"custody.v1\"\xc4\x04\n" +
+	"custody.v1\"\xe1\x04\n" +
 	"\aRefusal\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\rR\bposition\x12,\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x18.custody.v1.Refusal.CodeR\x04code\x12\x16\n" +
@@ -258,13 +262,14 @@ const file_refusal_proto_rawDesc = "" +
 	"\x0eCODE_CANCELLED\x10\x06\x12\x18\n" +
 	"\x14CODE_INVALID_REQUEST\x10\a\x12\x17\n" +
 	"\x13CODE_LIMIT_EXCEEDED\x10\b\x12\x13\n" +
-	"\x0fCODE_ALLOWANCES\x10\t\"\x8f\x01\n" +
+	"\x0fCODE_ALLOWANCES\x10\t\"\xac\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16CAUSE_RULES_NOT_ACTIVE\x10\x01\x12\x18\n" +
 	"\x14CAUSE_OTHER_SPELLING\x10\x02\x12!\n" +
 	"\x1dCAUSE_FIRST_PAYOUT_NOT_LOGGED\x10\x03\x12\x16\n" +
-	"\x12CAUSE_ROOT_PENDING\x10\x04B2Z0github.com/purlane/custody/internal/network/wireb\x06proto3"
+	"\x12CAUSE_ROOT_PENDING\x10\x04\x12\x1b\n" +
+	"\x17CAUSE_APPROVAL_REQUIRED\x10\x05B2Z0github.com/purlane/custody/internal/network/wireb\x06proto3"
 
 var (
 	file_refusal_proto_rawDescOnce sync.Once

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/purlane/custody/internal/approval"
 	"github.com/purlane/custody/internal/crypto/dkg"
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/governance/keytable"
@@ -53,6 +54,8 @@ type requestBatch struct {
 	// keyNumbers has keytable.Absent for a key that was not active yet.
 	keyNumbers []keytable.Number
 	lookup     idLookup
+	// approvals is nil for an envelope without any.
+	approvals *approval.Evidence
 	// derivedKeys is the only field that a KindKeys envelope uses.
 	derivedKeys derivedKeys
 }
@@ -164,6 +167,7 @@ func (m *Machine) prepareBatch(envelope *protocol.Envelope, prober Prober) *requ
 		}
 	}
 	batch.lookup = startLookup(prober, envelope.Kind, ids)
+	batch.approvals = approval.VerifySection(m.clusterID, envelope.Approvals, requests)
 	return batch
 }
 

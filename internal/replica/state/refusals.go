@@ -92,6 +92,8 @@ func classifyRefusal(target *wire.Refusal, refusal error) {
 		target.Code = wire.Refusal_CODE_REQUEST_ID_CONFLICT
 	case errors.Is(refusal, governance.ErrLimitExceeded), errors.Is(refusal, governance.ErrNamespaceFull):
 		target.Code = wire.Refusal_CODE_LIMIT_EXCEEDED
+	case errors.Is(refusal, governance.ErrApprovalRequired):
+		target.Code, target.Cause = wire.Refusal_CODE_LIMIT_EXCEEDED, wire.Refusal_CAUSE_APPROVAL_REQUIRED
 	case errors.Is(refusal, errCancelled):
 		target.Code = wire.Refusal_CODE_CANCELLED
 	case errors.Is(refusal, errNotFound):

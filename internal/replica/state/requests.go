@@ -165,7 +165,8 @@ func (s *requestSequencer) addRequest(position int, request *protocol.Request) (
 			return loggedRequest{}, earlyReplacementError{err}
 		}
 	}
-	if err := s.machine.ledger.ChargeAmount(s.machine.timestampMS, s.submitter, number, message.amount); err != nil {
+	approvals := governance.RequestApprovals{Evidence: s.batch.approvals, Position: position}
+	if err := s.machine.ledger.ChargeAmount(s.machine.timestampMS, s.submitter, number, message.amount, approvals); err != nil {
 		return loggedRequest{}, err
 	}
 	index := s.firstIndex + uint64(len(s.entries))

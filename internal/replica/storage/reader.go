@@ -68,6 +68,26 @@ func (r *Reader) ReadRecords(indexes []uint64) ([]Record, error) {
 	return records, nil
 }
 
+// ReadRequestEnvelope returns the bytes of the envelope that logged the request at index, and the offset of its
+// salt and message there. If a source supplied the block, only that salt and message are verified.
+func (r *Reader) ReadRequestEnvelope(index uint64) (envelope []byte, openingOffset int, err error) {
+	request, err := r.readLeaf(index)
+	if err != nil {
+		return nil, 0, err
+	}
+	opening := request.opening
+	if envelope, err = r.chain.ReadEnvelope(opening.height, int(opening.position)); err == nil {
+		return envelope, int(opening.offset), nil
+	}
+	if _, fetchErr := r.readOpening(request); fetchErr != nil {
+		return nil, 0, fetchErr
+	}
+	if block := r.lastFetched.Load(); block != nil && block.Block.Height == opening.height {
+		envelope, err = block.decodeEnvelope(int(opening.position))
+	}
+	return envelope, int(opening.offset), err
+}
+
 // FetchOpenings returns the salt and message of each request at indexes, or nil for one that no source supplies before ctx ends.
 func (s *Store) FetchOpenings(ctx context.Context, indexes []uint64) [][]byte {
 	openings, workerCount := make([][]byte, len(indexes)), min(len(indexes), reachRules[ReachIntake].permitCount)

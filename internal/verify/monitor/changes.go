@@ -52,6 +52,9 @@ func (p *keyPermissions) applyOperation(operation *governance.Operation, isNamed
 		return true
 	case len(operation.KeyPatterns) > 0:
 		return isNamed
+	case kind == governance.KindRemoveApprover:
+		// It names no owner, and the key's approvers can come from proposals that the monitor did not keep.
+		return true
 	case kind == governance.KindVoidPayouts:
 		return wasGranted
 	default:
