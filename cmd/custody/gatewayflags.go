@@ -2,13 +2,11 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
-	"fmt"
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/gateway/gatewayclient"
+	"github.com/purlane/custody/internal/platform/httpauth"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
 )
@@ -37,18 +35,11 @@ func (f *connectionFlags) createClient() (*gatewayclient.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	if f.CAFile == "" {
-		return gatewayclient.New(f.Gateway, token), nil
-	}
-	certificates, err := config.ReadFile(f.CAFile)
+	tlsConfig, err := httpauth.LoadClientConfig(f.CAFile)
 	if err != nil {
 		return nil, err
 	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(certificates) {
-		return nil, fmt.Errorf("%s has no PEM certificate", f.CAFile)
-	}
-	return gatewayclient.NewWithTLS(f.Gateway, token, &tls.Config{RootCAs: roots}), nil
+	return gatewayclient.NewWithTLS(f.Gateway, token, tlsConfig), nil
 }
 
 // loadVerifier returns nil without --policy.

@@ -29,6 +29,7 @@ type setupCommand struct {
 	Submitter      setupSubmitterCommand  `cmd:"" help:"Generate a submitter's key."`
 	Approver       setupApproverCommand   `cmd:"" help:"Generate the key of a person or service that approves payouts."`
 	Gateway        setupGatewayCommand    `cmd:"" help:"Write a gateway's configuration and token."`
+	Token          setupTokenCommand      `cmd:"" help:"Create a named token of a gateway, limited to some routes, keys and request IDs."`
 	BlindingSecret setupBlindingCommand   `cmd:"" help:"Create the platform's secret for private payouts, or add a new one."`
 	Restore        setupRestoreCommand    `cmd:"" help:"Write the configuration of a party that has run before, from its secrets."`
 	Join           setupJoinCommand       `cmd:"" help:"Write the configuration for new secrets, before a change of membership."`

@@ -124,7 +124,7 @@ func MarshalTOML[T ReplicaFile | SignerFile | GatewayFile](file *T) []byte {
 }
 
 // ParseTOML decodes a configuration file without reading the files that it names.
-func ParseTOML[T ReplicaFile | SignerFile | GatewayFile | S3CredentialsFile](data []byte) (*T, error) {
+func ParseTOML[T ReplicaFile | SignerFile | GatewayFile | S3CredentialsFile | ScopedTokensFile](data []byte) (*T, error) {
 	file := new(T)
 	err := toml.NewDecoder(bytes.NewReader(trimByteOrderMark(data))).DisallowUnknownFields().Decode(file)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {

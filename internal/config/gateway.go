@@ -21,7 +21,8 @@ type GatewayFile struct {
 	SubmitterID        string         `toml:"submitter_id"`
 	SecretFile         string         `toml:"secret_file"`
 	PassphraseFile     string         `toml:"passphrase_file,omitempty"`
-	TokenFile          string         `toml:"token_file"`
+	TokenFile          string         `toml:"token_file,omitempty"`
+	ScopedTokensFile   string         `toml:"scoped_tokens_file,omitempty"`
 	BlindingSecretFile string         `toml:"blinding_secret_file,omitempty"`
 	ListenAddress      string         `toml:"listen_address"`
 	AdminListenAddress string         `toml:"admin_listen_address,omitempty"`
@@ -40,6 +41,9 @@ type Gateway struct {
 	Addresses                         map[int]string
 	Token, TokenFile                  string
 	ListenAddress, AdminListenAddress string
+	// NeedsScopedTokens is false if ScopedTokensFile is the default, which need not exist. Token and TokenFile can be empty otherwise.
+	ScopedTokensFile  string
+	NeedsScopedTokens bool
 	// BlindingSecrets is empty if BlindingSecretFile is the default, and does not exist.
 	BlindingSecrets    []BlindingSecret
 	BlindingSecretFile string
@@ -63,7 +67,7 @@ func (f *GatewayFile) Validate() error {
 		requireField("policy_file", f.PolicyFile),
 		protocol.ValidateName("submitter_id", f.SubmitterID),
 		requireField("secret_file", f.SecretFile),
-		requireField("token_file", f.TokenFile),
+		requireField("token_file", cmp.Or(f.TokenFile, f.ScopedTokensFile)),
 		validateListenAddress("listen_address", f.ListenAddress),
 		validateOptionalListenAddress("admin_listen_address", f.AdminListenAddress),
 		tlsErr, addressesErr,
@@ -92,10 +96,12 @@ func (f *GatewayFile) resolve(base baseDirectory) (*Gateway, error) {
 	if gateway.Policy, err = ReadFile(base.resolvePath(f.PolicyFile)); err != nil {
 		return nil, prefixError("policy_file", err)
 	}
-	gateway.TokenFile = base.resolvePath(f.TokenFile)
-	if gateway.Token, err = LoadPrivateToken(gateway.TokenFile); err != nil {
-		return nil, prefixError("token_file", err)
+	if gateway.TokenFile = base.resolvePath(f.TokenFile); gateway.TokenFile != "" {
+		if gateway.Token, err = LoadPrivateToken(gateway.TokenFile); err != nil {
+			return nil, prefixError("token_file", err)
+		}
 	}
+	gateway.ScopedTokensFile, gateway.NeedsScopedTokens = f.LocateScopedTokens(string(base)), f.ScopedTokensFile != ""
 	gateway.BlindingSecretFile = base.resolvePath(cmp.Or(f.BlindingSecretFile, BlindingFileName))
 	gateway.BlindingSecrets, err = LoadBlindingSecrets(gateway.BlindingSecretFile)
 	if err != nil && (f.BlindingSecretFile != "" || !errors.Is(err, fs.ErrNotExist)) {
@@ -108,6 +114,11 @@ func (f *GatewayFile) resolve(base baseDirectory) (*Gateway, error) {
 	defer secrets.Clear()
 	gateway.SubmitterKey = secrets.GetPrivateKey()
 	return gateway, nil
+}
+
+// LocateScopedTokens returns the path of scoped_tokens_file, for a configuration file in directory.
+func (f *GatewayFile) LocateScopedTokens(directory string) string {
+	return baseDirectory(directory).resolvePath(cmp.Or(f.ScopedTokensFile, ScopedTokensFileName))
 }
 
 // LoadPrivateToken is LoadToken for a file that other users must not be able to read.

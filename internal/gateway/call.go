@@ -37,7 +37,9 @@ func findLimiter(request *http.Request) *admission.Limiter {
 // call is a request, with the memory and the connection that it holds.
 type call struct {
 	reservation
-	request    *http.Request
+	request *http.Request
+	// signer is nil for a caller without a valid token.
+	signer     *scopedSigner
 	readBytes  int64
 	readErr    error
 	admittedAt time.Time

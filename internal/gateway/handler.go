@@ -2,8 +2,6 @@ package gateway
 
 import (
 	"context"
-	"crypto/sha256"
-	"crypto/subtle"
 	_ "embed" // for openAPIDocument
 	"fmt"
 	"net/http"
@@ -19,6 +17,9 @@ import (
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/gateway/admission"
+	"github.com/purlane/custody/internal/gateway/tokens"
+	"github.com/purlane/custody/internal/platform/httpauth"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -51,8 +52,8 @@ type Signer interface {
 
 // Handler implements the gateway API.
 type Handler struct {
-	signer      Signer
-	tokenHash   atomic.Pointer[[sha256.Size]byte]
+	callers     *callerTable
+	clusterID   protocol.Digest
 	memory      *memoryBudget
 	callSeconds *prometheus.HistogramVec
 	shedCalls   *prometheus.CounterVec
@@ -65,20 +66,22 @@ type Handler struct {
 // A route's serve function either writes the response or returns an error.
 type route struct {
 	name, method string
+	group        tokens.RouteGroup
 	serve        func(*Handler, *call) error
 }
 
 var (
-	signRoute       = route{"sign", http.MethodPost, (*Handler).serveSign}
-	signBatchRoute  = route{"sign_batch", http.MethodPost, (*Handler).serveSignBatch}
-	payoutsRoute    = route{"payouts", http.MethodPost, (*Handler).servePayouts}
-	prepareRoute    = route{"prepare_payouts", http.MethodPost, (*Handler).servePreparation}
-	keysRoute       = route{"create_keys", http.MethodPost, (*Handler).serveKeys}
-	cancelRoute     = route{"cancel", http.MethodPost, (*Handler).serveCancel}
-	receiptRoute    = route{"get_receipt", http.MethodGet, (*Handler).serveReceipt}
-	allowancesRoute = route{"get_allowances", http.MethodGet, (*Handler).serveAllowances}
-	policyRoute     = route{"get_policy", http.MethodGet, (*Handler).servePolicy}
-	openAPIRoute    = route{"openapi", http.MethodGet, (*Handler).serveOpenAPI}
+	signRoute       = route{"sign", http.MethodPost, tokens.RoutesPay, (*Handler).serveSign}
+	signBatchRoute  = route{"sign_batch", http.MethodPost, tokens.RoutesPay, (*Handler).serveSignBatch}
+	payoutsRoute    = route{"payouts", http.MethodPost, tokens.RoutesPay, (*Handler).servePayouts}
+	prepareRoute    = route{"prepare_payouts", http.MethodPost, tokens.RoutesPay, (*Handler).servePreparation}
+	keysRoute       = route{"create_keys", http.MethodPost, tokens.RoutesKeys, (*Handler).serveKeys}
+	cancelRoute     = route{"cancel", http.MethodPost, tokens.RoutesCancel, (*Handler).serveCancel}
+	receiptRoute    = route{"get_receipt", http.MethodGet, tokens.RoutesReceipts, (*Handler).serveReceipt}
+	allowancesRoute = route{"get_allowances", http.MethodGet, tokens.RoutesAllowances, (*Handler).serveAllowances}
+	policyRoute     = route{"get_policy", http.MethodGet, "", (*Handler).servePolicy}
+	clusterRoute    = route{"get_cluster", http.MethodGet, "", (*Handler).serveCluster}
+	openAPIRoute    = route{"openapi", http.MethodGet, "", (*Handler).serveOpenAPI}
 	unknownRoute    = route{name: "unknown"}
 )
 
@@ -104,6 +107,8 @@ func findRoute(path string) *route {
 		return &allowancesRoute
 	case path == "/v1/policy":
 		return &policyRoute
+	case path == "/v1/cluster":
+		return &clusterRoute
 	case path == "/openapi.yaml":
 		return &openAPIRoute
 	}
@@ -113,7 +118,7 @@ func findRoute(path string) *route {
 // NewHandler returns the API for callers that present token. metrics may be nil.
 func NewHandler(signer Signer, token string, metrics prometheus.Registerer) *Handler {
 	h := &Handler{
-		signer:           signer,
+		callers:          newCallerTable(signer, metrics),
 		memory:           &memoryBudget{limit: memoryLimit},
 		anonymousUploads: semaphore.NewWeighted(maxAnonymousUploads),
 		callSeconds: promauto.With(metrics).NewHistogramVec(prometheus.HistogramOpts{
@@ -133,12 +138,10 @@ func NewHandler(signer Signer, token string, metrics prometheus.Registerer) *Han
 	for _, payoutRoute := range []*route{&signRoute, &signBatchRoute, &payoutsRoute} {
 		h.callSeconds.WithLabelValues(payoutRoute.name, string(client.CodeOverloaded))
 	}
-	h.setToken(token)
+	h.callers.setTokens(tokens.Set{httpauth.HashToken(token): {Name: tokens.DefaultName}})
 	h.blindingSecrets.Store(new([]config.BlindingSecret))
 	return h
 }
-
-func (h *Handler) setToken(token string) { h.tokenHash.Store(new(sha256.Sum256([]byte(token)))) }
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	startedAt := time.Now()
@@ -146,6 +149,8 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c := &call{reservation: reservation{budget: h.memory, writer: w}, request: r}
 	c.headerSize, c.fieldCount = measureHeader(r)
 	defer c.closeCall()
+	var tokenProblem *client.Error
+	c.signer, tokenProblem = h.callers.authenticateCaller(r.Header, startedAt)
 	// The HTTP/1.1 server's own limit includes its read buffer, and so is up to 8 KiB higher.
 	if c.headerSize > maxHeaderSize {
 		h.refuseHeader(c)
@@ -153,10 +158,10 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	matched := findRoute(r.URL.Path)
 	var err error
-	if h.isAuthenticated(r) {
+	if c.signer != nil {
 		err = h.serveRoute(matched, c)
 	} else {
-		err = h.serveAnonymous(matched, c)
+		err = h.serveAnonymous(matched, c, tokenProblem)
 	}
 	code := codeOK
 	if problem := client.AsError(err); problem != nil {
@@ -176,6 +181,9 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		limiter.RecordSuccess(c.requestCount)
 	}
 	h.callSeconds.WithLabelValues(matched.name, code).Observe(time.Since(startedAt).Seconds())
+	if c.signer != nil {
+		h.callers.recordCall(c, matched.name, code)
+	}
 }
 
 // measureHeader returns the size of the request line and the header fields in HTTP/1.1, or that of
@@ -198,7 +206,7 @@ func measureHeader(r *http.Request) (size, fieldCount int) {
 }
 
 func (h *Handler) refuseHeader(c *call) {
-	if h.isAuthenticated(c.request) {
+	if c.signer != nil {
 		c.skipBody()
 	} else {
 		h.limitAnonymous(c)
@@ -217,11 +225,11 @@ func (h *Handler) limitAnonymous(c *call) {
 	}
 }
 
-func (h *Handler) serveAnonymous(matched *route, c *call) error {
+func (h *Handler) serveAnonymous(matched *route, c *call, tokenProblem *client.Error) error {
 	h.limitAnonymous(c)
 	if matched != &openAPIRoute {
 		c.writer.Header().Set("WWW-Authenticate", "Bearer")
-		return client.Errorf(client.CodeUnauthenticated, "the Authorization header must be Bearer and the gateway's token")
+		return tokenProblem
 	}
 	if err := matched.checkRequest(c); err != nil {
 		return err
@@ -236,6 +244,9 @@ func (h *Handler) serveRoute(matched *route, c *call) error {
 	}
 	if err := matched.checkRequest(c); err != nil {
 		return c.discardBody(err)
+	}
+	if problem := c.signer.refuseRequest(c.signer.token.CheckRoutes(matched.group)); problem != nil {
+		return c.discardBody(problem)
 	}
 	if err := c.openCall(); err != nil {
 		return err
@@ -259,16 +270,13 @@ func (r *route) checkRequest(c *call) error {
 	return nil
 }
 
-// isAuthenticated compares hashes, so that the time reveals neither the token's
-// content nor its length.
-func (h *Handler) isAuthenticated(r *http.Request) bool {
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	tokenHash := sha256.Sum256([]byte(strings.TrimSpace(token)))
-	return strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare(tokenHash[:], h.tokenHash.Load()[:]) == 1
+func (h *Handler) servePolicy(c *call) error {
+	writeBody(c.startResponse(), "text/plain; charset=utf-8", c.signer.GetPolicy().Text)
+	return nil
 }
 
-func (h *Handler) servePolicy(c *call) error {
-	writeBody(c.startResponse(), "text/plain; charset=utf-8", h.signer.GetPolicy().Text)
+func (h *Handler) serveCluster(c *call) error {
+	writeBody(c.startResponse(), "application/json", fmt.Appendf(nil, `{"cluster_id":"%x"}`+"\n", h.clusterID[:]))
 	return nil
 }
 
@@ -282,7 +290,7 @@ func (h *Handler) serveSign(c *call) error {
 	if err := c.admitCall(1, err); err != nil {
 		return err
 	}
-	signed, err := h.signer.Sign(c.request.Context(), request)
+	signed, err := c.signer.Sign(c.request.Context(), request)
 	if err != nil {
 		return err
 	}
@@ -297,7 +305,7 @@ func (h *Handler) serveSignBatch(c *call) error {
 		return err
 	}
 	if len(requests) > 0 {
-		signed, err := h.signer.SignBatch(c.request.Context(), requests)
+		signed, err := c.signer.SignBatch(c.request.Context(), requests)
 		if err != nil {
 			return err
 		}
@@ -317,7 +325,7 @@ func (h *Handler) serveCancel(c *call) error {
 	if err := c.admitCall(1, err); err != nil {
 		return err
 	}
-	result, err := h.signer.CancelRequest(c.request.Context(), request)
+	result, err := c.signer.CancelRequest(c.request.Context(), request)
 	if err != nil {
 		return err
 	}
@@ -327,7 +335,7 @@ func (h *Handler) serveCancel(c *call) error {
 
 func (h *Handler) serveReceipt(c *call) error {
 	requestID := strings.TrimPrefix(c.request.URL.Path, receiptsPrefix)
-	signed, err := h.signer.GetReceipt(c.request.Context(), requestID)
+	signed, err := c.signer.GetReceipt(c.request.Context(), requestID)
 	if err != nil {
 		return err
 	}
@@ -336,7 +344,7 @@ func (h *Handler) serveReceipt(c *call) error {
 }
 
 func (h *Handler) serveAllowances(c *call) error {
-	allowances, err := h.signer.GetAllowances(c.request.Context(), strings.TrimPrefix(c.request.URL.Path, allowancesPrefix))
+	allowances, err := c.signer.GetAllowances(c.request.Context(), strings.TrimPrefix(c.request.URL.Path, allowancesPrefix))
 	if err != nil {
 		return err
 	}

@@ -38,7 +38,7 @@ func (h *Handler) serveKeys(c *call) error {
 	}
 	var created []client.KeyResult
 	if len(keyIDs) > 0 {
-		if created, err = h.signer.CreateKeys(c.request.Context(), keyIDs); err != nil {
+		if created, err = c.signer.CreateKeys(c.request.Context(), keyIDs); err != nil {
 			return err
 		}
 	}

@@ -39,6 +39,7 @@ paths:
                     items: {$ref: "#/components/schemas/Result"}
         "400": {$ref: "#/components/responses/InvalidRequest"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "408": {$ref: "#/components/responses/RequestTimeout"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "429": {$ref: "#/components/responses/Overloaded"}
@@ -69,6 +70,7 @@ paths:
                     items: {$ref: "#/components/schemas/Preparation"}
         "400": {$ref: "#/components/responses/InvalidRequest"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "408": {$ref: "#/components/responses/RequestTimeout"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "429": {$ref: "#/components/responses/Overloaded"}
@@ -130,6 +132,7 @@ paths:
                     items: {$ref: "#/components/schemas/Result"}
         "400": {$ref: "#/components/responses/InvalidRequest"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "408": {$ref: "#/components/responses/RequestTimeout"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "429": {$ref: "#/components/responses/Overloaded"}
@@ -169,6 +172,7 @@ paths:
                     items: {$ref: "#/components/schemas/KeyResult"}
         "400": {$ref: "#/components/responses/InvalidRequest"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "408": {$ref: "#/components/responses/RequestTimeout"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "429": {$ref: "#/components/responses/Overloaded"}
@@ -246,6 +250,22 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "429": {$ref: "#/components/responses/Overloaded"}
 
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      summary: Get the ID of the cluster, which an approval names
+      responses:
+        "200":
+          description: The hash of the keys in the genesis file. It never changes.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cluster_id]
+                properties:
+                  cluster_id: {type: string, pattern: "^[0-9a-f]{64}$"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "429": {$ref: "#/components/responses/Overloaded"}
   /v1/allowances/{key_id}:
     get:
       operationId: getAllowances
@@ -567,7 +587,7 @@ components:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
     Forbidden:
-      description: "`forbidden`: the key is frozen, or is not granted to the submitter. `limit_exceeded`: detail names the spending limit. `approval_required`: approvers can lift that limit, and the request ID stays unused."
+      description: "`forbidden`: the key is frozen or is not granted to the submitter, or the request is outside the token's scope. `limit_exceeded`: detail names the spending limit. `approval_required`: approvers can lift that limit, and the request ID stays unused."
       content:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}

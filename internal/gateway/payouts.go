@@ -76,6 +76,12 @@ func (h *Handler) admitPayouts(c *call) (payouts []*privatePayout, secrets []con
 		return nil, nil, c.admitCall(0, errNoBlindingSecret)
 	}
 	payouts, err = decodePayouts(c, &secrets[0], time.Now())
+	for _, p := range selectPayouts(payouts, (*privatePayout).isUnanswered) {
+		// A prepared message reaches no Signer, and a lookup precedes some of the others.
+		if p.result.Err = c.signer.checkRequest(&p.Request); p.result.Err != nil {
+			p.objection, p.Message = nil, nil
+		}
+	}
 	if err == nil {
 		// A replacement has a second receipt.
 		err = c.reserveBytes(int64(len(selectPayouts(payouts, func(p *privatePayout) bool { return p.replacesID != "" }))) * resultSize)
@@ -92,17 +98,17 @@ func (h *Handler) servePayouts(c *call) error {
 	defer cancel()
 	firstMessages := findFirstMessages(payouts)
 	visitConcurrently(payouts, func(p *privatePayout) bool { return p.isUnanswered() && (p.objection != nil || p.replacesID != "") },
-		func(p *privatePayout) { h.checkPayout(ctx, p, firstMessages[p.replacesID]) })
+		func(p *privatePayout) { c.checkPayout(ctx, p, firstMessages[p.replacesID]) })
 	if unanswered := selectPayouts(payouts, (*privatePayout).isUnanswered); len(unanswered) > 0 {
-		if err := h.signPayouts(ctx, unanswered); err != nil {
+		if err := c.signPayouts(ctx, unanswered); err != nil {
 			return err
 		}
 		c.recordLatency(len(unanswered))
-		h.resolveConflicts(ctx, unanswered, secrets[1:])
+		c.resolveConflicts(ctx, unanswered, secrets[1:])
 	}
 	// The first payout of these was in the same call.
 	visitConcurrently(payouts, func(p *privatePayout) bool { return p.result.Receipt != nil && p.replacesID != "" && p.replaced == nil },
-		func(p *privatePayout) { h.findReplaced(ctx, p) })
+		func(p *privatePayout) { c.findReplaced(ctx, p) })
 	results := make([]client.Result, len(payouts))
 	for i, p := range payouts {
 		if results[i] = p.result; p.result.Receipt != nil {
@@ -122,8 +128,8 @@ func newRetryResult(action string, cause error) client.Result {
 }
 
 // findReplaced sets p.replaced if a party supplies the first payout. It leaves an absent one to the replicas.
-func (h *Handler) findReplaced(ctx context.Context, p *privatePayout) {
-	first, err := h.signer.GetReceipt(ctx, p.replacesID)
+func (c *call) findReplaced(ctx context.Context, p *privatePayout) {
+	first, err := c.signer.GetReceipt(ctx, p.replacesID)
 	switch {
 	case err == nil:
 		p.replaced = first
@@ -151,9 +157,9 @@ func findFirstMessages(payouts []*privatePayout) map[string][]byte {
 // checkPayout refuses a payout that no bank could pay, before it uses up its request ID. A logged
 // one is sent as any other, since a backend may reissue a refused payout. firstMessage is that of
 // the payout in replaces if the same call has it. A logged message takes precedence.
-func (h *Handler) checkPayout(ctx context.Context, p *privatePayout, firstMessage []byte) {
+func (c *call) checkPayout(ctx context.Context, p *privatePayout, firstMessage []byte) {
 	if p.replacesID != "" {
-		h.findReplaced(ctx, p)
+		c.findReplaced(ctx, p)
 	}
 	if p.replaced != nil {
 		firstMessage = p.replaced.Message
@@ -166,7 +172,7 @@ func (h *Handler) checkPayout(ctx context.Context, p *privatePayout, firstMessag
 	if p.objection == nil || !p.isUnanswered() {
 		return
 	}
-	_, err := h.signer.GetReceipt(ctx, p.RequestID)
+	_, err := c.signer.GetReceipt(ctx, p.RequestID)
 	switch problem := client.AsError(err); {
 	case err == nil, problem.Code == client.CodeArchived:
 	case problem.Code == client.CodeNotFound:
@@ -178,12 +184,12 @@ func (h *Handler) checkPayout(ctx context.Context, p *privatePayout, firstMessag
 	}
 }
 
-func (h *Handler) signPayouts(ctx context.Context, payouts []*privatePayout) error {
+func (c *call) signPayouts(ctx context.Context, payouts []*privatePayout) error {
 	requests := make([]client.Request, len(payouts))
 	for i, p := range payouts {
 		requests[i] = p.Request
 	}
-	results, err := h.signer.SignBatch(ctx, requests)
+	results, err := c.signer.SignBatch(ctx, requests)
 	for i := range results {
 		payouts[i].result = results[i]
 	}
@@ -192,13 +198,13 @@ func (h *Handler) signPayouts(ctx context.Context, payouts []*privatePayout) err
 
 // resolveConflicts sends each conflicting payout under each earlier secret. Its ID is logged,
 // so that logs nothing, and it also works for a payout that no party can supply any more.
-func (h *Handler) resolveConflicts(ctx context.Context, payouts []*privatePayout, earlierSecrets []config.BlindingSecret) {
+func (c *call) resolveConflicts(ctx context.Context, payouts []*privatePayout, earlierSecrets []config.BlindingSecret) {
 	payouts = selectPayouts(payouts, (*privatePayout).hasConflict)
 	for i := 0; i < len(earlierSecrets) && len(payouts) > 0; i++ {
 		for _, p := range payouts {
 			_ = p.buildMessage(p.parseMessage(), &earlierSecrets[i]) // Only the hash and the secret's ID change.
 		}
-		err := h.signPayouts(ctx, payouts)
+		err := c.signPayouts(ctx, payouts)
 		for _, p := range payouts {
 			if problem := cmp.Or(client.AsError(err), p.result.Err); problem != nil && (err != nil || problem.IsRetryable()) {
 				p.result = newRetryResult("the attempt with an earlier blinding secret", problem)

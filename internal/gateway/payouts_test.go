@@ -213,7 +213,7 @@ func TestReloadKeepsEveryBlindingSecret(t *testing.T) {
 	configuration := &config.Gateway{TokenFile: filepath.Join(directory, "token"), BlindingSecretFile: filepath.Join(directory, config.BlindingFileName)}
 	assert.RequireNoError(t, os.WriteFile(configuration.TokenFile, []byte("a-token-of-16-bytes"), 0o600))
 	handler, path := NewHandler(echoSigner{}, testToken, nil), configuration.BlindingSecretFile
-	reload := func() error { return reloadCredentials(&certificateStore{configuration: configuration}, handler) }
+	reload := func() error { return reloadCredentials(configuration, newCertificateStore(configuration), handler) }
 	assert.RequireNoError(t, reload())
 	firstID := assert.RequireValue(config.CreateBlindingSecret(path))
 	secondID := assert.RequireValue(config.RotateBlindingSecret(path))

@@ -18,9 +18,11 @@ import (
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/gateway/admission"
+	"github.com/purlane/custody/internal/gateway/tokens"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/platform/admin"
 	"github.com/purlane/custody/internal/platform/descriptors"
+	"github.com/purlane/custody/internal/platform/httpauth"
 	"github.com/purlane/custody/internal/platform/process"
 	"github.com/purlane/custody/internal/protocol"
 )
@@ -46,20 +48,28 @@ const (
 
 // Run serves the gateway until ctx ends, and then finishes the calls in progress.
 func Run(ctx context.Context, configuration *config.Gateway, logger *slog.Logger) error {
-	if configuration.Token == "" {
-		return errors.New("the bearer token is empty")
-	}
-	certificates := &certificateStore{configuration: configuration}
-	if err := certificates.loadCertificate(); err != nil {
+	callerTokens, err := tokens.LoadSet(configuration)
+	if err != nil {
 		return err
 	}
-	tlsConfig := certificates.buildTLSConfig()
+	if len(callerTokens) == 0 {
+		return errors.New("the gateway has no bearer token")
+	}
+	certificates := newCertificateStore(configuration)
+	if err := certificates.LoadCertificate(); err != nil {
+		return err
+	}
+	tlsConfig := certificates.BuildTLSConfig()
 	listener, err := openListener(ctx, configuration.ListenAddress, tlsConfig != nil)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
 
+	genesis, err := config.ParseGenesis(configuration.Genesis)
+	if err != nil {
+		return fmt.Errorf("parse genesis: %w", err)
+	}
 	registry := admin.NewRegistry(curve.GetBackendName())
 	clientConfig := NewClientConfig(configuration)
 	clientConfig.BurstSize = client.MaxBatchSize
@@ -70,12 +80,14 @@ func Run(ctx context.Context, configuration *config.Gateway, logger *slog.Logger
 	}
 	defer signer.Close()
 	handler := NewHandler(signer, configuration.Token, registry)
+	handler.clusterID, handler.callers.logger = genesis.ClusterID(), logger
+	handler.callers.setTokens(callerTokens)
 	handler.blindingSecrets.Store(&configuration.BlindingSecrets)
 	process.HandleHangup(ctx, func() {
-		if err := reloadCredentials(certificates, handler); err != nil {
-			logger.Error("reload failed; the previous token, certificate and blinding secrets stay in use", "error", err)
+		if err := reloadCredentials(configuration, certificates, handler); err != nil {
+			logger.Error("reload failed; the previous tokens, certificate and blinding secrets stay in use", "error", err)
 		} else {
-			logger.Info("reloaded the token and the certificate", "blinding_secrets", len(*handler.blindingSecrets.Load()))
+			logger.Info("reloaded the token and the certificate", "tokens", len(*handler.callers.signers.Load()), "blinding_secrets", len(*handler.blindingSecrets.Load()))
 		}
 	})
 
@@ -100,14 +112,11 @@ func NewClientConfig(configuration *config.Gateway) client.Config {
 }
 
 func openListener(ctx context.Context, address string, hasTLS bool) (net.Listener, error) {
-	resolved, err := net.ResolveTCPAddr("tcp", address)
+	resolved, err := httpauth.ResolveListenAddress(address, hasTLS)
 	if err != nil {
-		return nil, fmt.Errorf("listen_address: %w", err)
+		return nil, err
 	}
-	if !hasTLS && !resolved.IP.IsLoopback() {
-		return nil, fmt.Errorf("listen_address %q is not a loopback address, so the bearer token would be sent unencrypted: set tls_certificate_file and tls_key_file", address)
-	}
-	listener, err := (&net.ListenConfig{Control: limitUnsentBytes}).Listen(ctx, "tcp", resolved.String())
+	listener, err := (&net.ListenConfig{Control: limitUnsentBytes}).Listen(ctx, "tcp", resolved)
 	if err != nil {
 		return nil, fmt.Errorf("listen_address: %w", err)
 	}

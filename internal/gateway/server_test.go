@@ -57,8 +57,8 @@ func writeCertificate(t *testing.T) (*config.Gateway, *x509.CertPool) {
 
 func TestShutdownFinishesACallOverTLS(t *testing.T) {
 	configuration, roots := writeCertificate(t)
-	certificates := &certificateStore{configuration: configuration}
-	assert.RequireNoError(t, certificates.loadCertificate())
+	certificates := newCertificateStore(configuration)
+	assert.RequireNoError(t, certificates.LoadCertificate())
 	listener, err := openListener(t.Context(), "127.0.0.1:0", true)
 	assert.RequireNoError(t, err)
 	observed := &observedListener{listener, make(chan struct{}, 2)}
@@ -70,7 +70,7 @@ func TestShutdownFinishesACallOverTLS(t *testing.T) {
 		time.Sleep(50 * time.Millisecond) // Lets an abrupt shutdown close the connection.
 	}}, testToken, nil)
 	stopped := make(chan error)
-	go func() { stopped <- serveAPI(ctx, observed, certificates.buildTLSConfig(), handler, discardLogger) }()
+	go func() { stopped <- serveAPI(ctx, observed, certificates.BuildTLSConfig(), handler, discardLogger) }()
 
 	url := "https://" + listener.Addr().String()
 	if _, err := gatewayclient.New(url, testToken).GetReceipt(t.Context(), "a"); err == nil {
@@ -96,10 +96,10 @@ func (l *observedListener) Close() error {
 // startTLSServer returns a server of handler that counts its connections.
 func startTLSServer(t *testing.T, handler *Handler) (url string, httpClient *http.Client, connectionCount *atomic.Int64) {
 	configuration, roots := writeCertificate(t)
-	certificates := &certificateStore{configuration: configuration}
-	assert.RequireNoError(t, certificates.loadCertificate())
+	certificates := newCertificateStore(configuration)
+	assert.RequireNoError(t, certificates.LoadCertificate())
 	listener := &countingListener{Listener: assert.RequireValue(openListener(t.Context(), "127.0.0.1:0", true))}
-	go func() { _ = serveAPI(t.Context(), listener, certificates.buildTLSConfig(), handler, discardLogger) }()
+	go func() { _ = serveAPI(t.Context(), listener, certificates.BuildTLSConfig(), handler, discardLogger) }()
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true}
 	t.Cleanup(transport.CloseIdleConnections)
 	return "https://" + listener.Addr().String(), &http.Client{Transport: transport}, &listener.acceptCount
@@ -131,10 +131,10 @@ func fetchStatus(t *testing.T, httpClient *http.Client, url, token string) int {
 
 func TestCallWithoutPermitGetsTheDocumentedRefusal(t *testing.T) {
 	configuration, roots := writeCertificate(t)
-	certificates := &certificateStore{configuration: configuration}
-	assert.RequireNoError(t, certificates.loadCertificate())
+	certificates := newCertificateStore(configuration)
+	assert.RequireNoError(t, certificates.LoadCertificate())
 	handler := NewHandler(echoSigner{onCall: func() { t.Error("a call without a permit was signed") }}, testToken, nil)
-	server := &http.Server{Handler: handler, TLSConfig: certificates.buildTLSConfig(), ReadHeaderTimeout: readHeaderTimeout}
+	server := &http.Server{Handler: handler, TLSConfig: certificates.BuildTLSConfig(), ReadHeaderTimeout: readHeaderTimeout}
 	defer server.Close()
 	listener := assert.RequireValue(openListener(t.Context(), "127.0.0.1:0", true))
 	go func() {
@@ -345,11 +345,11 @@ func TestServerLimitsNewConnections(t *testing.T) {
 // startHTTP2Server returns a server with a limit of connectionLimit, and a function that connects to it and makes one call.
 func startHTTP2Server(t *testing.T, connectionLimit int) (*http.Server, func() *http2.Framer) {
 	configuration, roots := writeCertificate(t)
-	certificates := &certificateStore{configuration: configuration}
-	assert.RequireNoError(t, certificates.loadCertificate())
+	certificates := newCertificateStore(configuration)
+	assert.RequireNoError(t, certificates.LoadCertificate())
 	handler, limiter := NewHandler(echoSigner{}, testToken, nil), admission.NewLimiter()
 	go limiter.IssuePermits(t.Context())
-	server := &http.Server{Handler: handler, TLSConfig: certificates.buildTLSConfig(), ReadHeaderTimeout: readHeaderTimeout}
+	server := &http.Server{Handler: handler, TLSConfig: certificates.BuildTLSConfig(), ReadHeaderTimeout: readHeaderTimeout}
 	t.Cleanup(func() { server.Close() })
 	listener := assert.RequireValue(openListener(t.Context(), "127.0.0.1:0", true))
 	go func() {

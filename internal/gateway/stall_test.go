@@ -51,8 +51,8 @@ func (*pipeListener) Addr() net.Addr { return new(net.TCPAddr) }
 func TestStalledCallsShareOneConnection(t *testing.T) {
 	const callCount, url = 3000, "https://127.0.0.1/v1/receipts/a"
 	configuration, roots := writeCertificate(t)
-	certificates := &certificateStore{configuration: configuration}
-	assert.RequireNoError(t, certificates.loadCertificate())
+	certificates := newCertificateStore(configuration)
+	assert.RequireNoError(t, certificates.LoadCertificate())
 	synctest.Test(t, func(t *testing.T) {
 		var isStalled atomic.Bool
 		var arrivals, calls sync.WaitGroup
@@ -64,7 +64,7 @@ func TestStalledCallsShareOneConnection(t *testing.T) {
 		}}, testToken, nil)
 		pipes := &pipeListener{conns: make(chan net.Conn), closed: make(chan struct{})}
 		listener := &countingListener{Listener: pipes}
-		go func() { _ = serveAPI(t.Context(), listener, certificates.buildTLSConfig(), handler, discardLogger) }()
+		go func() { _ = serveAPI(t.Context(), listener, certificates.BuildTLSConfig(), handler, discardLogger) }()
 		httpClient := &http.Client{Transport: &http.Transport{DialContext: pipes.dialPipe, TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true}}
 		t.Cleanup(func() {
 			httpClient.CloseIdleConnections()

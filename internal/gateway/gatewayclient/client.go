@@ -8,9 +8,7 @@ import (
 	"crypto/tls"
 	"encoding/base64"
 	"errors"
-	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -24,6 +22,7 @@ import (
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/platform/descriptors"
+	"github.com/purlane/custody/internal/platform/httpauth"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -85,16 +84,7 @@ func NewWithTLS(baseURL, token string, tlsConfig *tls.Config) *Client {
 
 // CheckURL returns an error unless a token can be sent to baseURL without
 // exposing it on a network.
-func CheckURL(baseURL string) error {
-	parsed, err := url.Parse(baseURL)
-	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
-		return fmt.Errorf("gateway URL %q must start with http:// or https:// and a host", baseURL)
-	}
-	if host := parsed.Hostname(); parsed.Scheme == "http" && host != "localhost" && !net.ParseIP(host).IsLoopback() {
-		return fmt.Errorf("gateway host %q is not a loopback address, so http would send the token unencrypted; use https", host)
-	}
-	return nil
-}
+func CheckURL(baseURL string) error { return httpauth.CheckURL("gateway", baseURL) }
 
 // Close closes the idle connections.
 func (c *Client) Close() {

@@ -1,0 +1,136 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/gateway/tokens"
+	"github.com/purlane/custody/receipt"
+)
+
+// scopedSigner is the only Signer that a route has. It passes on no request outside its token's
+// keys and prefix, and returns no receipt or message of another key.
+type scopedSigner struct {
+	unscoped Signer
+	token    *tokens.Token
+	// recordRefusal counts and logs each refusal.
+	recordRefusal func(reason error)
+}
+
+// refuseRequest returns nil if reason is nil.
+func (s *scopedSigner) refuseRequest(reason error) *client.Error {
+	if reason == nil {
+		return nil
+	}
+	s.recordRefusal(reason)
+	return client.Errorf(client.CodeForbidden, "%v; this says nothing about a call with another token", reason)
+}
+
+// checkRequest also covers replaces, because a bank that pays a replacement never pays its first payout.
+func (s *scopedSigner) checkRequest(request *client.Request) *client.Error {
+	if !s.token.IsRestricted() {
+		return nil
+	}
+	reason := cmp.Or(s.token.CheckKey(request.KeyID), s.token.CheckRequestID("request_id", request.RequestID))
+	if reason == nil && receipt.IsReplacement(request.Message) {
+		// The parties refuse a message that does not parse.
+		if payout, err := receipt.ParsePayout(request.Message); err == nil {
+			reason = s.token.CheckRequestID("replaces", payout.Replaces)
+		}
+	}
+	return s.refuseRequest(reason)
+}
+
+// hideOtherKey removes from a conflict what is logged under a key outside the scope.
+func (s *scopedSigner) hideOtherKey(err error) error {
+	if problem := client.AsError(err); problem != nil && problem.LoggedKeyID != "" && s.token.CheckKey(problem.LoggedKeyID) != nil {
+		return client.Errorf(problem.Code, "request_id is logged with a key that token %q may not use", s.token.Name)
+	}
+	return err
+}
+
+func (s *scopedSigner) Sign(ctx context.Context, request client.Request) (*receipt.Receipt, error) {
+	if problem := s.checkRequest(&request); problem != nil {
+		return nil, problem
+	}
+	signed, err := s.unscoped.Sign(ctx, request)
+	return signed, s.hideOtherKey(err)
+}
+
+func (s *scopedSigner) SignBatch(ctx context.Context, requests []client.Request) ([]client.Result, error) {
+	if !s.token.IsRestricted() {
+		return s.unscoped.SignBatch(ctx, requests)
+	}
+	results, err := forwardPermitted(ctx, requests, s.unscoped.SignBatch, func(request *client.Request) client.Result {
+		return client.Result{Err: s.checkRequest(request)}
+	})
+	for i, result := range results {
+		if result.Err != nil {
+			results[i].Err = client.AsError(s.hideOtherKey(result.Err))
+		}
+	}
+	return results, err
+}
+
+func (s *scopedSigner) CreateKeys(ctx context.Context, keyIDs []string) ([]client.KeyResult, error) {
+	return forwardPermitted(ctx, keyIDs, s.unscoped.CreateKeys, func(keyID *string) client.KeyResult {
+		return client.KeyResult{Err: s.refuseRequest(s.token.CheckKey(*keyID))}
+	})
+}
+
+// forwardPermitted passes to forward the elements for which checkElement returns the zero value, and merges the results.
+func forwardPermitted[Element any, Result comparable](ctx context.Context, elements []Element,
+	forward func(context.Context, []Element) ([]Result, error), checkElement func(*Element) Result,
+) ([]Result, error) {
+	var isPermitted Result
+	results, permitted := make([]Result, len(elements)), make([]Element, 0, len(elements))
+	for i := range elements {
+		if results[i] = checkElement(&elements[i]); results[i] == isPermitted {
+			permitted = append(permitted, elements[i])
+		}
+	}
+	if len(permitted) == 0 {
+		return results, nil
+	}
+	answers, err := forward(ctx, permitted)
+	if err != nil {
+		return nil, err
+	}
+	for i := range results {
+		if results[i] == isPermitted {
+			results[i], answers = answers[0], answers[1:]
+		}
+	}
+	return results, nil
+}
+
+// GetReceipt never answers not_found for a logged request, since a backend might reissue it.
+func (s *scopedSigner) GetReceipt(ctx context.Context, requestID string) (*receipt.Receipt, error) {
+	if problem := s.refuseRequest(s.token.CheckRequestID("request_id", requestID)); problem != nil {
+		return nil, problem
+	}
+	signed, err := s.unscoped.GetReceipt(ctx, requestID)
+	if err == nil && s.token.CheckKey(signed.KeyID) != nil {
+		return nil, s.refuseRequest(fmt.Errorf("request_id %q is logged with a key that token %q may not use", requestID, s.token.Name))
+	}
+	return signed, s.hideOtherKey(err)
+}
+
+func (s *scopedSigner) CancelRequest(ctx context.Context, request client.Request) (client.CancelResult, error) {
+	if problem := s.checkRequest(&request); problem != nil {
+		return client.CancelResult{}, problem
+	}
+	result, err := s.unscoped.CancelRequest(ctx, request)
+	return result, s.hideOtherKey(err)
+}
+
+func (s *scopedSigner) GetAllowances(ctx context.Context, keyID string) (client.Allowances, error) {
+	if problem := s.refuseRequest(s.token.CheckKey(keyID)); problem != nil {
+		return client.Allowances{}, problem
+	}
+	return s.unscoped.GetAllowances(ctx, keyID)
+}
+
+func (s *scopedSigner) GetPolicy() *receipt.Policy { return s.unscoped.GetPolicy() }
