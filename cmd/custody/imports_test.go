@@ -59,7 +59,7 @@ func TestImportBoundaries(t *testing.T) {
 		"internal/platform": nil,
 		"internal/protocol": {"receipt", "internal/crypto/curve", "internal/crypto/sha2"},
 		"internal/crypto":   {"receipt", "internal/protocol"},
-		"internal/network":  {"receipt", "internal/protocol", "internal/approval", "internal/platform", "internal/crypto/curve", "internal/crypto/sha2"},
+		"internal/network":  {"receipt", "internal/protocol", "internal/platform", "internal/crypto/curve", "internal/crypto/sha2"},
 
 		"internal/signer":      append([]string{"internal/config"}, common...),
 		"internal/coordinator": common,
@@ -69,7 +69,7 @@ func TestImportBoundaries(t *testing.T) {
 		"client":               append([]string{"internal/config", "internal/coordinator", "internal/sdk"}, common...),
 		"internal/replica":     append([]string{"examples", "internal/config", "internal/coordinator", "internal/governance"}, common...),
 
-		"internal/replica/ordering/consensus": {"receipt", "internal/protocol", "internal/approval", "internal/crypto/curve", "internal/crypto/sha2", "internal/network/health"},
+		"internal/replica/ordering/consensus": {"receipt", "internal/protocol", "internal/crypto/curve", "internal/crypto/sha2", "internal/network/health"},
 	}
 	for name, dependencies := range listDependencies(t) {
 		for _, dependency := range dependencies {

@@ -116,7 +116,7 @@ func TestProposalUndoesNoLaterRestrictionOfANamespace(t *testing.T) {
 	}
 }
 
-// listAuthority returns each probe that submitterID may log: the creation of a key, and messages of each key.
+// listAuthority returns each probe that submitterID may log: the creation of a key, and messages of each key with each set of approvals.
 func listAuthority(ledger *Ledger, submitterID string) (permitted []string) {
 	submitter := ledger.GetSubmitter(submitterID)
 	if _, err := ledger.AuthorizeCreation(submitter, []byte("m-new"), nil); err == nil {
@@ -131,8 +131,11 @@ func listAuthority(ledger *Ledger, submitterID string) (permitted []string) {
 	for _, keyID := range merchantIDs {
 		number, _ := ledger.FindActiveKey([]byte(keyID))
 		for _, amount := range amounts {
-			if ledger.AuthorizeEntry(receipt.TypeRequest, submitter, number, nil) == nil && new(ledger.getRules(number)).judgeAmount(0, spender{table: ledger.table, number: number}, amount, new(RequestApprovals)) < refuseUnapproved {
-				permitted = append(permitted, fmt.Sprint(keyID, amount))
+			if ledger.AuthorizeEntry(receipt.TypeRequest, submitter, number, nil) != nil {
+				continue
+			}
+			for _, signers := range listSignerSets(new(ledger.getRules(number)), spender{table: ledger.table, number: number}, amount) {
+				permitted = append(permitted, fmt.Sprint(keyID, amount, signers))
 			}
 		}
 	}
@@ -144,7 +147,9 @@ func drawOperation(source *rand.Rand) Operation {
 	source.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	names, submitterID := names[:1+source.IntN(2)], []string{"s", "t"}[source.IntN(2)]
 	setLimits := SetLimits("", names, limitTo([]string{"EUR", "USD"}[source.IntN(2)], source.Uint64N(4)))
+	approvers := []ApproverList{listApprovers(1, "x"), listApprovers(1, "y"), listApprovers(1, "x", "y"), listApprovers(2, "x", "y")}[source.IntN(4)]
 	operations := []Operation{
+		SetApprovers("", names, approvers, setLimits.Limit), SetApproverLimits("", names, setLimits.Limit), RemoveApprover(approvers.Keys[0][:]),
 		setLimits, setLimits, setLimits, setLimits, RemoveLimits("", names), FreezeKeys(names), UnfreezeKeys(names), UnfreezeKeys(names),
 		GrantKeys(submitterID, names), GrantKeys(submitterID, names), WithdrawKeys(submitterID, names),
 	}
@@ -155,12 +160,15 @@ func TestThreeApprovalsNeverWidenANamespace(t *testing.T) {
 	source, narrowedCount := rand.New(rand.NewPCG(45, 1)), 0
 	for range 100 {
 		ledger := newNamespaceLedger(t)
-		for range 40 {
+		for range 50 {
 			operations := []Operation{drawOperation(source), drawOperation(source), drawOperation(source)}[:1+source.IntN(3)]
 			proposal := proposeAt(startTime.Add(time.Hour/2), assert.RequireValue(ledger.AddPrecondition(operations))...)
 			before := [][]string{listAuthority(ledger, "s"), listAuthority(ledger, "t")}
 			if proposal.GetQuorum() == protocol.Quorum || ledger.Apply(startTimeMS, &ApprovedProposal{proposal, make([]Approval, protocol.WeakQuorum)}) != nil {
-				assert.RequireNoError(t, ledger.Apply(startTimeMS, &ApprovedProposal{proposal, make([]Approval, protocol.Quorum)}))
+				err := ledger.Apply(startTimeMS, &ApprovedProposal{proposal, make([]Approval, protocol.Quorum)})
+				if text := fmt.Sprint(err); !strings.Contains(text, "has no approvers of its own") && !strings.Contains(text, "has never been that of an approver") {
+					assert.RequireNoError(t, err)
+				}
 				continue
 			}
 			for i, submitterID := range []string{"s", "t"} {

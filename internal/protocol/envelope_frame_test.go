@@ -333,6 +333,7 @@ func FuzzParseFrame(f *testing.F) {
 		f.Add(signRequests(generateRequests(workload.generate, 2)...).Frame)
 		f.Add(signSaltedRequests(generateRequests(workload.generate, 2)...).Frame)
 	}
+	f.Add(signApprovedRequests([]byte("approvals"), generateRequests(generateBenchPayout, 2)...).Frame)
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		if envelope, err := protocol.ParseFrame(frame); err == nil {
 			requireRoundTrip(t, envelope)

@@ -163,6 +163,8 @@ const (
 	RequestUnlogged Behavior = "request-unlogged"
 	// SendUnloggedPackages sends early signing packages for requests that are never logged.
 	SendUnloggedPackages Behavior = "send-unlogged-packages"
+	// ForgeApprovals makes a Submitter send payouts with approvals that are not theirs, and early signing packages for them.
+	ForgeApprovals Behavior = "forge-approvals"
 	// DrainPools consumes every nonce as soon as it is announced.
 	DrainPools Behavior = "drain-pools"
 	// SubmitToLeaderOnly makes a Submitter send its envelopes only to the leader.

@@ -38,6 +38,8 @@ type Submitter struct {
 	GetLeader       func() protocol.PartyID
 	// RecordRequest is called for each request that may be logged, before it is sent.
 	RecordRequest func(client.Request)
+	// ForgeEnvelope returns an envelope of ForgeApprovals, none of whose requestCount requests may be signed.
+	ForgeEnvelope func(round int) (builder *protocol.EnvelopeBuilder, requestCount int)
 
 	lastCallID uint64
 	linkMutex  sync.Mutex // guards links and their pools
@@ -78,6 +80,10 @@ func (s *Submitter) Run(ctx context.Context) error {
 		}
 		if s.recordAction(ReplayCommitments) {
 			s.replayCommitments()
+		}
+		if s.recordAction(ForgeApprovals) {
+			builder, requestCount := s.ForgeEnvelope(round)
+			s.requestForgedShares(signEnvelope(builder, s.Genesis, s.Key), requestCount)
 		}
 		if s.recordAction(SendUnloggedPackages) {
 			s.sendUnloggedPackages(round%4 == 0)
@@ -179,8 +185,13 @@ func (s *Submitter) sendUnloggedPackages(isUnsigned bool) {
 	if isUnsigned {
 		clear(envelope[len(envelope)-ed25519.SignatureSize:])
 	}
+	s.requestForgedShares(envelope, wire.MaxSigningItems)
+}
+
+// requestForgedShares submits envelope with an early job for its first requestCount requests, which must get no share.
+func (s *Submitter) requestForgedShares(envelope []byte, requestCount int) {
 	s.submitEnvelope(protocol.AllParties, envelope, func(l *submitterLink) {
-		if job := s.newJob(l, s.lastCallID, wire.MaxSigningItems); job != nil {
+		if job := s.newJob(l, s.lastCallID, requestCount); job != nil {
 			l.ledger.addForgedSession(job.SessionId)
 			l.conn.Send(newJobRequest(job))
 		}

@@ -30,6 +30,8 @@ type attempt struct {
 	key, content        digest
 	sentAt, completedAt tick
 	isFetch             bool
+	// approverCount counts the genuine approvers whose approvals the call carried.
+	approverCount uint8
 }
 
 // failure is a call that got no receipt.
@@ -70,8 +72,9 @@ func (c *Checker) RecordOutcome(outcome loadgen.Outcome) {
 func (c *Checker) RecordCall(call Call) {
 	sent := attempt{
 		call.Request.RequestID, c.hashID(call.Request.KeyID), c.hashContent(call.Request.KeyID, call.Request.Message),
-		c.convertTime(call.SentAt), c.convertTime(call.CompletedAt), call.IsFetch,
+		c.convertTime(call.SentAt), c.convertTime(call.CompletedAt), call.IsFetch, 0,
 	}
+	sent.approverCount = c.countCarriedApprovers(sent.content, call.Request)
 	c.recordPayment(sent.content, call.Request.Message)
 	result := call.Result
 	c.enqueueCheck(func() {

@@ -96,6 +96,8 @@ type Checker struct {
 	creations map[digest]*creation
 	// payments holds what each sent content pays, if there are limits.
 	payments map[digest]payment
+	// consents holds the approvals of each content.
+	consents map[digest][]consent
 	// releases holds the first share that a signer released for a request ID.
 	releases map[digest]release
 	// commitments tells, for each announced nonce commitment, whether it has a share.
@@ -122,7 +124,7 @@ func New(config Config) (*Checker, error) {
 		},
 		heads: make(map[uint64]observedHead), indexes: make(map[digest]uint64), pages: make(map[uint64]*acknowledgementPage),
 		signatures: make(map[digest]digest), failures: make(map[digest][]failure), releases: make(map[digest]release),
-		creations: make(map[digest]*creation), sentCancellations: make(map[digest]bool), payments: make(map[digest]payment),
+		creations: make(map[digest]*creation), sentCancellations: make(map[digest]bool), payments: make(map[digest]payment), consents: make(map[digest][]consent),
 		commitments: make(map[digest]bool), report: Report{ViolationCounts: make(map[Check]int), Counts: make(map[Counter]int)},
 	}
 	for range cmp.Or(config.WorkerCount, runtime.GOMAXPROCS(0)) {

@@ -48,6 +48,7 @@ const (
 	KeyRefusals        Counter = "key-refusals"
 	Refusals           Counter = "refusals"
 	LimitRefusals      Counter = "limit-refusals"
+	ApprovedPayouts    Counter = "approved-payouts"
 	UnknownOutcomes    Counter = "unknown-outcomes"
 	ServedCheckpoints  Counter = "served-checkpoints"
 	InvalidCheckpoints Counter = "invalid-checkpoints"

@@ -25,7 +25,7 @@ type logScan struct {
 	// unacknowledged maps the logged request IDs without a receipt to their indexes.
 	unacknowledged map[digest]uint64
 	cancelled      map[digest]bool
-	totals         map[Limit]uint64
+	totals         map[Limit]spending
 	// spellings is indexed by the canonical form of the UUID.
 	spellings    map[digest][]spelling
 	rulesVersion uint8
@@ -36,7 +36,7 @@ type logScan struct {
 
 func newLogScan(c *Checker) *logScan {
 	return &logScan{Checker: c, namespaces: make(map[string]*namespace), keys: make(map[string]*keyState), unacknowledged: make(map[digest]uint64),
-		cancelled: make(map[digest]bool), totals: make(map[Limit]uint64), spellings: make(map[digest][]spelling)}
+		cancelled: make(map[digest]bool), totals: make(map[Limit]spending), spellings: make(map[digest][]spelling)}
 }
 
 func (s *logScan) checkEntries(firstIndex uint64, entries [][]byte) {
@@ -204,7 +204,7 @@ func isContradicted(failed failure, isLogged, isCancelled, hasOtherSpelling bool
 		return !isCancelled
 	case client.CodeNotFound:
 		return wasAcknowledged
-	case client.CodeForbidden, client.CodeUnknownKey, client.CodeInvalidRequest, client.CodeLimitExceeded:
+	case client.CodeForbidden, client.CodeUnknownKey, client.CodeInvalidRequest, client.CodeLimitExceeded, client.CodeApprovalRequired:
 		return wasAcknowledged && (failed.isFetch || isSameContent)
 	}
 	return false

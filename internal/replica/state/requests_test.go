@@ -31,7 +31,11 @@ func checkOutcome(t *testing.T, outcome *state.Outcome, base uint64, expected st
 		if len(refusals) == 0 || int(refusals[0].Position) != position {
 			t.Fatalf("position %d has no refusal in %v", position, outcome.Refusals)
 		}
-		actual = append(actual, strings.ToLower(strings.TrimPrefix(wire.Refusal_Code_name[int32(refusals[0].Code)], "CODE_")))
+		code := strings.ToLower(strings.TrimPrefix(wire.Refusal_Code_name[int32(refusals[0].Code)], "CODE_"))
+		if code == "limit_exceeded" && refusals[0].Cause == wire.Refusal_CAUSE_APPROVAL_REQUIRED {
+			code = "approval_required"
+		}
+		actual = append(actual, code)
 		refusals = refusals[1:]
 	}
 	if !outcome.Applied || len(refusals) > 0 || strings.Join(actual, " ") != expected {
