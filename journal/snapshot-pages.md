@@ -72,6 +72,16 @@ The tree compares the key at that number with the entry's, and stores the whole 
 
 The attachment list grows with ceremonies, and a derived key has none. It stays as it was.
 
+## A cluster
+
+[Performance](../docs/performance.md#a-large-namespace) has the figures of `test/manykeys`. Ten million keys cost 8% of the highest rate, by the medians, and 12% more of the replicas' CPU time at 12,000/s.
+The first run met every goal, so the remaining costs were not profiled in a cluster. A replica's heap grew by half before a collection, which would have been 3.3 GiB with a day's buckets. It now grows by a quarter.
+
+With 5 million keys and the whole cluster on three cores of a busy host, one run had a restart of 0.9 s, and a party with an empty disk counted after 9.3 s. With 1.1 million that took 12.1 s,
+because the party was not far enough behind for a snapshot, and derived each key again.
+
+No cluster has run for a day. The memory and the restart with 97 buckets for each active key are therefore those of the table alone.
+
 ## Pages on disk
 
 Each page is a file, and each snapshot lists the directory to learn which are missing and which are unused. So no state about the files can be wrong, and a deleted page is written again with the next snapshot.
