@@ -13,15 +13,18 @@ import (
 	"github.com/purlane/custody/internal/replica/storage"
 )
 
-// archivableBlockCount is the height at which the oldest snapshot is far enough
-// above the first segment for that to be archived.
-const archivableBlockCount = storage.SegmentSize + storage.RetainedBlockCount + storage.RetainedSnapshotCount*storage.SnapshotBlockInterval
+const (
+	// RetentionBlockCount further blocks put the oldest snapshot storage.RetainedBlockCount blocks above a given one.
+	RetentionBlockCount = storage.RetainedBlockCount + storage.RetainedSnapshotCount*storage.SnapshotBlockInterval
+	// ArchivableBlockCount is the height from which the first segment of the chain can be deleted.
+	ArchivableBlockCount = storage.SegmentSize + RetentionBlockCount
+)
 
 // DiscardMessages makes parties of the stopped cluster in directory lose all
 // messages that it has logged, which must be in its first segment of blocks. The
 // other parties keep them. It first appends the empty blocks that this needs.
 func DiscardMessages(ctx context.Context, directory string, parties protocol.PartySet) error {
-	options := Options{RequestsPerEnvelope: 1, EnvelopesPerBlock: 1, EmptyBlockCount: archivableBlockCount}
+	options := Options{RequestsPerEnvelope: 1, EnvelopesPerBlock: 1, EmptyBlockCount: ArchivableBlockCount}
 	if err := ExtendLog(ctx, directory, options); err != nil {
 		return err
 	}

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
 	"time"
 
@@ -39,7 +38,7 @@ func newLimitedPayout(requestID string, minorUnits uint64) client.Request {
 	return client.Request{RequestID: requestID, KeyID: payout.KeyID, Message: assert.RequireValue(payout.BuildMessage())}
 }
 
-// longHistory is a running cluster with enough history for a snapshot sync and for archiving.
+// longHistory is a running cluster with enough history for a snapshot sync.
 type longHistory struct {
 	*cluster.Cluster
 	Workload
@@ -66,8 +65,7 @@ func TestLongHistory(t *testing.T) {
 	_ = t.Run("old requests", history.checkOldRequests) &&
 		t.Run("snapshot sync from two Byzantine and two damaged peers", history.checkSnapshotSync) &&
 		t.Run("scrubbing", history.checkScrubbing) &&
-		t.Run("archiving", history.checkArchiving) &&
-		t.Run("archiving after a rebuild", history.checkArchivingAfterRebuild)
+		t.Run("store check", history.checkStoreCheck)
 }
 
 func (h *longHistory) newStoreCommand(t *testing.T, id protocol.PartyID, arguments ...string) cluster.Command {
@@ -190,59 +188,12 @@ func (h *longHistory) checkScrubbing(t *testing.T) {
 	h.WaitForParties(t, protocol.AllParties)
 }
 
-func (h *longHistory) newArchiveCommand(t *testing.T, id protocol.PartyID) cluster.Command {
-	tomorrow := time.Now().UTC().AddDate(0, 0, 1).Format(time.DateOnly)
-	return h.newStoreCommand(t, id, "archive", "--before", tomorrow, "--to", t.TempDir())
-}
-
-func (h *longHistory) checkArchiving(t *testing.T) {
-	for _, id := range protocol.AllParties.ListMembers() {
-		archive := h.newArchiveCommand(t, id)
-		if id == 1 { // Its peers still hold the block.
-			h.flipBit(t, id, "chain/00000000.segment")
-			archive.RequireFailure(t, "repeat this command")
-		}
-		cluster.WaitUntil(t, "the repair of blocks that only archiving reads", func() error {
-			if result := archive.Run(t); result.ExitCode != 0 {
-				return errors.New(result.Stderr)
-			}
-			return nil
-		})
-		waitForStorageStatus(t, h.GetParty(id), status.Storage{ArchivedHeight: 65535})
-	}
-	h.requireRetryAndConflict(t, 55_555)
-	h.newStoreCommand(t, 4, "open", "--index", "77777").RequireFailure(t, "is archived")
-
+func (h *longHistory) checkStoreCheck(t *testing.T) {
 	party := h.GetParty(syncingParty)
 	party.Kill()
-	if result := h.newStoreCommand(t, party.ID, "check", "--policy", h.Manifest.PolicyFile).Run(t); result.ExitCode != 0 || !strings.Contains(result.Stdout+result.Stderr, "65535 blocks and their messages") {
-		t.Fatalf("store check has result %+v, expected success with a warning", result)
-	}
+	h.newStoreCommand(t, party.ID, "check", "--policy", h.Manifest.PolicyFile).RequireSuccess(t)
 	h.flipBit(t, party.ID, "snapshots/*.snapshot")
 	h.newStoreCommand(t, party.ID, "check", "--policy", h.Manifest.PolicyFile).RequireFailure(t, "snapshot fails its checksum")
-	// The signer recovers its shares from dealings whose blocks are archived.
 	assert.RequireNoError(t, party.Start())
 	h.WaitForParties(t, protocol.AllParties)
-}
-
-// No peer can supply the first segment.
-func (h *longHistory) checkArchivingAfterRebuild(t *testing.T) {
-	party := h.GetParty(syncingParty)
-	wipeParty(t, party)
-	assert.RequireNoError(t, party.Start())
-	waitForLogLine(t, "cannot fetch old blocks yet.*fetch block 65535.*store archive", party)
-	cluster.WaitUntil(t, "a complete party without the archived blocks", func() error {
-		report, err := clusterstatus.FetchReport(t.Context(), party.PublicURL, party.ID)
-		if err == nil && (!report.Complete || report.Storage.MissingBlockCount != 65535) {
-			return fmt.Errorf("the report is %+v", report)
-		}
-		return err
-	})
-	output := h.newArchiveCommand(t, party.ID).RequireSuccess(t)
-	for _, expected := range []string{"last archived block: 65535", "that its archive lacks: 65535", "nothing further was moved: peers may still need"} {
-		if !strings.Contains(output, expected) {
-			t.Errorf("the output is %q, expected it to contain %q", output, expected)
-		}
-	}
-	waitForStorageStatus(t, party, status.Storage{ArchivedHeight: 65535})
 }

@@ -112,7 +112,7 @@ func ExtendLog(ctx context.Context, directory string, options Options) (err erro
 		return err
 	}
 	if e.DiscardsMessages {
-		e.EmptyBlockCount += archivableBlockCount
+		e.EmptyBlockCount += ArchivableBlockCount
 	}
 	if err := errors.Join(e.appendBlocks(ctx, source), e.store.Close()); err != nil {
 		return err

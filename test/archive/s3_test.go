@@ -1,0 +1,244 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+
+	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/dev/devnet"
+	"github.com/purlane/custody/internal/operator/clusterstatus"
+	"github.com/purlane/custody/internal/operator/storecheck"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/status"
+	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/cluster"
+	"github.com/purlane/custody/test/largelog"
+	"github.com/purlane/custody/test/s3server"
+)
+
+const (
+	// segmentEntryCount entries fill one segment of chunks.
+	segmentEntryCount = 16 * storage.SegmentSize
+	firstChunksPath   = "log/level-0/00000000.segment"
+)
+
+type s3Cluster struct {
+	archivingCluster
+	options devnet.Options
+	server  *s3server.Server
+}
+
+// The replicas are the production binary, with its real segment sizes and the lowest local_retention. The
+// history is three days old. The steps share one cluster, and each depends on the earlier ones.
+func TestOldDataInS3(t *testing.T) {
+	c := &s3Cluster{server: s3server.Start(t)}
+	cluster.RunInParallelUnderLoad(t)
+	c.options = devnet.Options{Directory: t.TempDir(), BasePort: cluster.ReservePorts(t), KeyCount: keyCount, EditParty: c.configureArchive}
+	createOldCluster(t, c.options)
+	c.deleteOldData(t)
+	_ = t.Run("reads", c.checkReads) &&
+		t.Run("paused bucket", c.checkPausedBucket) &&
+		t.Run("lost object", c.checkLostObject) &&
+		t.Run("rebuilt party", c.checkRebuiltParty)
+}
+
+func createOldCluster(t *testing.T, options devnet.Options) {
+	cluster.CreateAged(t, options, 72*time.Hour)
+	assert.RequireNoError(t, largelog.ExtendLog(t.Context(), options.Directory, largelog.Options{
+		Workload: workload, RequestCount: segmentEntryCount + 1000, RequestsPerEnvelope: 500, EnvelopesPerBlock: 1, EmptyBlockCount: largelog.ArchivableBlockCount,
+	}))
+}
+
+func (c *s3Cluster) configureArchive(plan *devnet.PartyPlan) error {
+	plan.Replica.BulkMbit = 1000
+	plan.Replica.Archive = &config.ArchiveFile{
+		URL: fmt.Sprintf("s3://%s/%s", s3server.Bucket, plan.ID), Endpoint: c.server.Endpoint.String(), CredentialsFile: "s3-credentials.toml", LocalRetention: "48h", MaxMbit: 1000,
+	}
+	credentials := fmt.Sprintf("access_key_id = %q\nsecret_access_key = %q\n", s3server.AccessKeyID, s3server.SecretAccessKey)
+	return os.WriteFile(filepath.Join(plan.Directory, "s3-credentials.toml"), []byte(credentials), config.SecretMode)
+}
+
+func (c *s3Cluster) getStorePath(id protocol.PartyID, name string) string {
+	return filepath.Join(storage.GetDirectory(c.GetParty(id).DataDirectory), name)
+}
+
+func (c *s3Cluster) checkDeleted(id protocol.PartyID) error {
+	for _, name := range []string{"chain/00000000.segment", firstChunksPath} {
+		if _, err := os.Stat(c.getStorePath(id, name)); !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%s of %s has error %v, expected it to be deleted", name, id, err)
+		}
+	}
+	return nil
+}
+
+func isArchived(report *status.Report) bool {
+	return report.Complete && report.Storage.ArchivedHeight >= storage.SegmentSize-1 && report.Storage.ArchivedEntryCount == segmentEntryCount
+}
+
+// deleteOldData appends the blocks that must follow the first step of a deletion while the cluster is stopped, since it would take hours to order them.
+func (c *s3Cluster) deleteOldData(t *testing.T) {
+	c.Cluster = cluster.Start(t, c.options)
+	for _, id := range protocol.AllParties.ListMembers() {
+		c.newStoreCommand(t, id, "init-archive").RequireSuccess(t)
+	}
+	c.waitForReports(t, protocol.AllParties, "the first step of the deletion", isArchived)
+	markedAt := time.Now()
+	c.requireRetryAndConflict(t, 100_000, 110_000)
+	time.Sleep(time.Until(markedAt.Add(protocol.MaxEnvelopeLifetime + 2*time.Second)))
+	c.Sign(t, cluster.NewRequest(0))
+	assert.RequireNoError(t, c.Stop())
+
+	// ExtendLog gives all parties one store, but each has its own catalog.
+	catalogs := map[string][]byte{}
+	for _, id := range protocol.AllParties.ListMembers() {
+		assert.RequireValue(os.Stat(c.getStorePath(id, firstChunksPath)))
+		catalogs[c.getStorePath(id, "catalog")] = assert.RequireValue(os.ReadFile(c.getStorePath(id, "catalog")))
+	}
+	assert.RequireNoError(t, largelog.ExtendLog(t.Context(), c.options.Directory, largelog.Options{RequestsPerEnvelope: 1, EnvelopesPerBlock: 1, EmptyBlockCount: largelog.RetentionBlockCount}))
+	for path, content := range catalogs {
+		assert.RequireNoError(t, os.WriteFile(path, content, config.SecretMode))
+	}
+	c.Cluster = cluster.Start(t, c.options)
+	for _, id := range protocol.AllParties.ListMembers() {
+		cluster.WaitUntil(t, "the second step of the deletion", func() error { return c.checkDeleted(id) })
+	}
+}
+
+func (c *s3Cluster) fetchPublic(t *testing.T, id protocol.PartyID, path string) ([]byte, error) {
+	return clusterstatus.FetchBody(t.Context(), c.GetParty(id).PublicURL+path)
+}
+
+func (c *s3Cluster) checkReads(t *testing.T) {
+	c.requireRetryAndConflict(t, 200_000, 210_000)
+	looked := c.requireLookup(t, 220_000)
+	// No envelope has made the parties hold these entries.
+	request, salt := workload.BuildRequest(230_000)
+	var proven struct {
+		Entry []byte
+		Proof receipt.Proof
+	}
+	assert.RequireNoError(t, json.Unmarshal(assert.RequireValue(c.fetchPublic(t, 2, "/lookup/request/"+request.RequestID)), &proven))
+	if id := receipt.ParseRequestID(proven.Entry); string(id) != request.RequestID || proven.Proof.Index != looked.Proof.Index+10_000 {
+		t.Errorf("the public lookup has the ID %q at index %d", id, proven.Proof.Index)
+	}
+	assert.RequireValue(c.fetchPublic(t, 3, fmt.Sprintf("/proof/consistency/240001/%d", segmentEntryCount+1)))
+	var opening storecheck.Opening
+	assert.RequireNoError(t, json.Unmarshal([]byte(c.newStoreCommand(t, 4, "open", "--request-id", request.RequestID).RequireSuccess(t)), &opening))
+	if !bytes.Equal(opening.Message, request.Message) || !bytes.Equal(opening.Salt, salt[:]) {
+		t.Errorf("store open has printed %+v", opening)
+	}
+	// The audit reads and verifies every entry bundle and tile.
+	cluster.NewCommand(t, "audit", "--policy", c.Manifest.PolicyFile).RequireSuccess(t)
+}
+
+// measureFreshPayouts signs each with one call, which must succeed, and returns the longest latency.
+func (c *s3Cluster) measureFreshPayouts(t *testing.T, duration time.Duration) (longest time.Duration) {
+	for end := time.Now().Add(duration); time.Now().Before(end); {
+		request, start := cluster.NewRequest(0), time.Now()
+		signed, err := c.Client.Sign(t.Context(), request)
+		if err != nil {
+			t.Errorf("a fresh payout has failed: %v", err)
+			break
+		}
+		longest = max(longest, time.Since(start))
+		c.CheckReceipt(t, request, signed)
+	}
+	return longest
+}
+
+func (c *s3Cluster) checkPausedBucket(t *testing.T) {
+	before := c.measureFreshPayouts(t, 3*time.Second)
+	c.server.Pause(t)
+	var calls sync.WaitGroup
+	for i := range uint64(8) {
+		request, _ := workload.BuildRequest(300_000 + 1000*i)
+		calls.Go(func() {
+			call := func(ctx context.Context) (*receipt.Receipt, error) { return c.Client.Sign(ctx, request) }
+			if i%2 == 0 {
+				call = func(ctx context.Context) (*receipt.Receipt, error) {
+					return c.Client.GetReceipt(ctx, request.RequestID)
+				}
+			}
+			if _, err := call(t.Context()); err == nil || client.AsError(err).Code != client.CodeUnavailable {
+				t.Errorf("an old request has error %v while no bucket answers, expected the code unavailable", err)
+			}
+		})
+		calls.Go(func() {
+			_, err := c.fetchPublic(t, 1, "/lookup/request/"+request.RequestID)
+			assert.CheckErrorText(t, err, "503")
+		})
+	}
+	// The parties hold this entry, but not its message.
+	calls.Go(func() {
+		if _, refusal := c.fetchReceipt(t, 200_000); refusal == nil || refusal.Code != client.CodeArchived {
+			t.Errorf("the lookup of a held entry has error %v, expected the code archived", refusal)
+		}
+	})
+	during := c.measureFreshPayouts(t, 12*time.Second)
+	calls.Wait()
+	t.Logf("the longest fresh payout took %s before the pause, and %s during it", before, during)
+	c.waitForReports(t, protocol.NewPartySet(1), "a failing archive", func(report *status.Report) bool {
+		return !report.Complete && report.CanSign && report.Storage.Archive == status.ArchiveFailing
+	})
+	c.server.Resume(t)
+	c.requireRetryAndConflict(t, 301_000, 303_000)
+	c.waitForReports(t, protocol.AllParties, "completeness", isArchived)
+}
+
+func (c *s3Cluster) checkLostObject(t *testing.T) {
+	const name = "party-5/" + firstChunksPath
+	assert.RequireNoError(t, c.server.Client.RemoveObject(t.Context(), s3server.Bucket, name, minio.RemoveObjectOptions{}))
+	cluster.WaitUntil(t, "an entry from a peer's archive", func() error {
+		_, err := c.fetchPublic(t, 5, "/entry/400000")
+		return err
+	})
+	cluster.WaitUntil(t, "the repair of the object", func() error {
+		_, err := c.server.Client.StatObject(t.Context(), s3server.Bucket, name, minio.StatObjectOptions{})
+		return err
+	})
+	c.waitForReports(t, protocol.NewPartySet(5), "completeness", isArchived)
+}
+
+func (c *s3Cluster) readMetric(t *testing.T, id protocol.PartyID, name string) float64 {
+	body := assert.RequireValue(clusterstatus.FetchBody(t.Context(), c.GetParty(id).Replica.AdminURL+"/metrics"))
+	return assert.RequireValue(strconv.ParseFloat(string(regexp.MustCompile(`(?m)^` + name + ` (\S+)$`).FindSubmatch(body)[1]), 64))
+}
+
+func (c *s3Cluster) checkRebuiltParty(t *testing.T) {
+	const rebuilt = protocol.PartyID(6)
+	party := c.GetParty(rebuilt)
+	party.Kill()
+	assert.RequireNoError(t, os.RemoveAll(party.DataDirectory))
+	start := time.Now()
+	assert.RequireNoError(t, party.Start())
+	c.waitForReports(t, protocol.NewPartySet(rebuilt), "completeness", isArchived)
+	assert.RequireNoError(t, c.checkDeleted(rebuilt))
+	chunkBytes := assert.RequireValue(c.server.Client.StatObject(t.Context(), s3server.Bucket, "party-6/"+firstChunksPath, minio.StatObjectOptions{})).Size
+	peerBytes, archiveBytes := c.readMetric(t, rebuilt, "custody_storage_fetched_bytes_total"), c.readMetric(t, rebuilt, "custody_archive_read_bytes_total")
+	t.Logf("the party was complete after %s, with %.0f bytes from its peers and %.0f from its archive; the chunks have %d", time.Since(start), peerBytes, archiveBytes, chunkBytes)
+	if peerBytes > float64(chunkBytes)/4 || c.readMetric(t, rebuilt, "custody_archive_uploaded_bytes_total") > 0 {
+		t.Error("the party has fetched its history from its peers, or has uploaded it again")
+	}
+	// No receipt or refusal is possible without the restored index.
+	c.KillParties(protocol.NewPartySet(1, 2))
+	c.requireRetryAndConflict(t, 0, 500_000)
+	c.requireLookup(t, 510_000)
+	party.Kill()
+	c.newStoreCommand(t, rebuilt, "check", "--policy", c.Manifest.PolicyFile).RequireSuccess(t)
+}
