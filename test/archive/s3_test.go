@@ -25,6 +25,7 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/cluster"
@@ -53,6 +54,7 @@ func TestOldDataInS3(t *testing.T) {
 	createOldCluster(t, c.options)
 	c.deleteOldData(t)
 	_ = t.Run("reads", c.checkReads) &&
+		t.Run("slow bucket", c.checkSlowBucket) &&
 		t.Run("paused bucket", c.checkPausedBucket) &&
 		t.Run("lost object", c.checkLostObject) &&
 		t.Run("rebuilt party", c.checkRebuiltParty)
@@ -145,6 +147,52 @@ func (c *s3Cluster) checkReads(t *testing.T) {
 	}
 	// The audit reads and verifies every entry bundle and tile.
 	cluster.NewCommand(t, "audit", "--policy", c.Manifest.PolicyFile).RequireSuccess(t)
+}
+
+// checkSlowBucket gives the bucket the latency of a provider's.
+func (c *s3Cluster) checkSlowBucket(t *testing.T) {
+	c.server.SetDelay(50 * time.Millisecond)
+	defer c.server.SetDelay(0)
+	const scatteredCount, stride = 100, 601
+	for name, firstNumber := range map[string]uint64{"retries": 600_000, "lookups": 700_000} {
+		start := time.Now()
+		var calls sync.WaitGroup
+		for i := range uint64(scatteredCount) {
+			calls.Go(func() {
+				request, salt := workload.BuildRequest(firstNumber + i*stride)
+				call := func() (*receipt.Receipt, error) { return c.Client.Sign(t.Context(), request) }
+				if name == "lookups" {
+					call = func() (*receipt.Receipt, error) { return c.Client.GetReceipt(t.Context(), request.RequestID) }
+				}
+				if signed, err := call(); err != nil || !bytes.Equal(signed.Salt, salt[:]) || !bytes.Equal(signed.Message, request.Message) {
+					t.Errorf("one of the %s has the receipt %+v and error %v", name, signed, err)
+				}
+			})
+		}
+		calls.Wait()
+		t.Logf("%d concurrent %s of scattered entries took %s", scatteredCount, name, time.Since(start))
+	}
+
+	// A full page of a key's chain needs about 100 dependent reads, which no request has the time for.
+	reader := assert.RequireValue(logclient.New(assert.RequireValue(receipt.LoadPolicy(c.Manifest.PolicyFile)), logclient.Options{}))
+	defer reader.Close()
+	const lastNumber, numberCount = 800_000, 1600
+	last, expectedCount := c.requireLookup(t, lastNumber), 0
+	for offset := range uint64(numberCount) {
+		if request, _ := workload.BuildRequest(lastNumber - offset); request.KeyID == last.KeyID {
+			expectedCount++
+		}
+	}
+	chain := logclient.ChainRange{Checkpoint: c.GetCheckpoint(t, 1, segmentEntryCount).Checkpoint, FirstIndex: last.Proof.Index, AfterIndex: last.Proof.Index - numberCount}
+	entryCount, pageCount, start := 0, 0, time.Now()
+	assert.RequireNoError(t, reader.WalkChain(t.Context(), chain, func(page []logclient.ChainEntry) error {
+		entryCount, pageCount = entryCount+len(page), pageCount+1
+		return nil
+	}))
+	t.Logf("the walk took %s and %d pages", time.Since(start), pageCount)
+	if entryCount != expectedCount {
+		t.Errorf("the walk has %d entries, expected %d", entryCount, expectedCount)
+	}
 }
 
 // measureFreshPayouts signs each with one call, which must succeed, and returns the longest latency.

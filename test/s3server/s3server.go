@@ -5,13 +5,20 @@ package s3server
 import (
 	"context"
 	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -31,10 +38,12 @@ const (
 
 // Server ends with its test.
 type Server struct {
+	// Endpoint is a proxy that adds the delay of SetDelay.
 	Endpoint *url.URL
 	// Client lets the test damage objects.
 	Client  *minio.Client
 	process *os.Process
+	delay   atomic.Int64
 }
 
 // Start returns once Bucket accepts objects. It skips the test outside the full suite, and without the program weed.
@@ -63,17 +72,36 @@ func Start(t testing.TB) *Server {
 	t.Cleanup(func() {
 		_, _, _ = command.Process.Kill(), command.Wait(), output.Close()
 		if text, _ := os.ReadFile(output.Name()); t.Failed() {
-			t.Logf("end of the S3 server's output:\n%s", text[max(len(text)-4000, 0):])
+			t.Logf("end of the S3 server's output:\n%s", text[max(len(text)-1500, 0):])
 		}
 	})
 
-	server := &Server{Endpoint: &url.URL{Scheme: "http", Host: fmt.Sprintf("127.0.0.1:%d", basePort)}, process: command.Process}
-	server.Client = assert.RequireValue(minio.New(server.Endpoint.Host, &minio.Options{
+	server, direct := &Server{process: command.Process}, &url.URL{Scheme: "http", Host: fmt.Sprintf("127.0.0.1:%d", basePort)}
+	server.startProxy(t, direct)
+	server.Client = assert.RequireValue(minio.New(direct.Host, &minio.Options{
 		Creds: credentials.NewStaticV4(AccessKeyID, SecretAccessKey, ""), Region: Region, MaxRetries: 1,
 	}))
 	cluster.WaitUntil(t, "the S3 server", func() error { return server.createBucket(t.Context()) })
 	return server
 }
+
+// startProxy keeps the Host header, which the signature of a request covers.
+func (s *Server) startProxy(t testing.TB, target *url.URL) {
+	forwarder := httputil.NewSingleHostReverseProxy(target)
+	forwarder.Transport, forwarder.ErrorLog = &http.Transport{MaxIdleConnsPerHost: 512}, log.New(io.Discard, "", 0)
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		time.Sleep(time.Duration(s.delay.Load()))
+		forwarder.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(func() {
+		proxy.CloseClientConnections()
+		proxy.Close()
+	})
+	s.Endpoint = assert.RequireValue(url.Parse(proxy.URL))
+}
+
+// SetDelay delays each later request to Endpoint.
+func (s *Server) SetDelay(delay time.Duration) { s.delay.Store(int64(delay)) }
 
 func (s *Server) createBucket(ctx context.Context) error {
 	if exists, err := s.Client.BucketExists(ctx, Bucket); err != nil {

@@ -83,8 +83,13 @@ func (v *view) serveKeyHeads(request *http.Request, argument string) (response, 
 	return newJSONResponse(indexList{heads})
 }
 
+// shortPageDuration is below the delay after which a client asks another party. Each archived
+// entry takes a remote read that depends on the previous one, so a full page of them can take a minute.
+const shortPageDuration = 300 * time.Millisecond
+
 // serveChainPage answers /chain/<index>/<after>/<size> with the
-// length-prefixed entries, newest first, and their multiproof.
+// length-prefixed entries, newest first, and their multiproof. With the parameter
+// short, the entries can end early with a length of 0, once shortPageDuration has passed.
 func (v *view) serveChainPage(request *http.Request, argument string) (response, error) {
 	firstText, rest, _ := strings.Cut(argument, "/")
 	firstIndex, err := parseNumber("index", firstText)
@@ -103,8 +108,13 @@ func (v *view) serveChainPage(request *http.Request, argument string) (response,
 	}
 	var indexes []uint64
 	var entries []byte
+	startTime, allowsShort, isShort := time.Now(), request.URL.Query().Has("short"), false
 	if err := v.walkChain(request.Context(), firstIndex, v.chainAdmission, func(index uint64, entry []byte) bool {
 		if index <= afterIndex {
+			return false
+		}
+		if isShort = allowsShort && len(indexes) > 0 && time.Since(startTime) > shortPageDuration; isShort {
+			entries = appendEntry(entries, nil)
 			return false
 		}
 		indexes, entries = append(indexes, index), appendEntry(entries, entry)
@@ -116,7 +126,7 @@ func (v *view) serveChainPage(request *http.Request, argument string) (response,
 	proof, err := multiproof.Build(v.reader, indexes, size)
 	body := slices.Concat(entries, proof)
 	v.chainAdmission.chargeCost(time.Duration(len(body)) * costPerByte)
-	return response{body: body, contentType: contentTypeBinary, isImmutable: true}, err
+	return response{body: body, contentType: contentTypeBinary, isImmutable: !isShort}, err
 }
 
 // serveChainStarts answers /chain-starts/<index>/<after> with the first indexes

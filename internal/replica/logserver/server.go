@@ -34,8 +34,8 @@ const (
 	writeTimeout      = 30 * time.Second
 	idleTimeout       = 60 * time.Second
 	retryAfterSeconds = "1"
-	// archiveTimeout bounds the remote reads of one request.
-	archiveTimeout = 5 * time.Second
+	// archiveTimeout bounds the remote reads of one request, so that its 503 precedes the timeouts of the clients.
+	archiveTimeout = 2500 * time.Millisecond
 )
 
 // Key is the public state of one payout key.

@@ -99,15 +99,22 @@ type chainPage struct {
 
 // WalkChain passes the entries of chain to visit in pages, newest first.
 func (c *Client) WalkChain(ctx context.Context, chain ChainRange, visit func([]ChainEntry) error) error {
-	for chain.FirstIndex > chain.AfterIndex {
-		page, err := c.fetchChainPage(ctx, chain)
-		if err != nil {
+	for allowsShort := false; chain.FirstIndex > chain.AfterIndex; {
+		page, err := c.fetchChainPage(ctx, chain, allowsShort)
+		// No party reads a full page from its archive in time. Short pages are only
+		// the fallback, because with them a faulty party could slow down every walk.
+		if err != nil && !allowsShort && ctx.Err() == nil {
+			allowsShort = true
+			continue
+		} else if err != nil {
 			return err
 		}
 		if err := visit(page.entries); err != nil || page.nextIndex <= chain.AfterIndex {
 			return err
 		}
-		chain.FirstIndex = page.nextIndex
+		if chain.FirstIndex = page.nextIndex; allowsShort {
+			continue
+		}
 		select {
 		case c.longWalks <- struct{}{}:
 			chain.FirstIndex, err = c.walkWithPrefetch(ctx, chain, visit)
@@ -141,10 +148,10 @@ func (c *Client) walkWithPrefetch(ctx context.Context, chain ChainRange, visit f
 			break
 		}
 		page, err := prefetched.waitForPage()
-		if err == nil {
-			err = visit(page.entries)
-		}
 		if err != nil {
+			break // The caller requests the page again.
+		}
+		if err := visit(page.entries); err != nil {
 			return 0, err
 		}
 		nextIndex = page.nextIndex
@@ -159,7 +166,7 @@ func (c *Client) prefetchPages(ctx context.Context, chain ChainRange, requests *
 	for {
 		for _, start := range starts {
 			fetchPage := sync.OnceValues(func() (chainPage, error) {
-				return c.fetchChainPage(ctx, ChainRange{chain.Checkpoint, start, chain.AfterIndex})
+				return c.fetchChainPage(ctx, ChainRange{chain.Checkpoint, start, chain.AfterIndex}, false)
 			})
 			select {
 			case pages <- prefetchedPage{start, fetchPage}:
@@ -180,21 +187,24 @@ func (c *Client) prefetchPages(ctx context.Context, chain ChainRange, requests *
 	}
 }
 
-func (c *Client) fetchChainPage(ctx context.Context, chain ChainRange) (chainPage, error) {
+func (c *Client) fetchChainPage(ctx context.Context, chain ChainRange, allowsShort bool) (chainPage, error) {
 	path := fmt.Sprintf("/chain/%d/%d/%d", chain.FirstIndex, chain.AfterIndex, chain.Checkpoint.Size)
+	if allowsShort {
+		path += "?short"
+	}
 	return fetchFromAny(ctx, c, Sources{}, func(ctx context.Context, source *party) (chainPage, error) {
 		body, err := c.fetchPath(ctx, source, path, maxChainPageSize)
 		if err != nil {
 			return chainPage{}, err
 		}
-		page, err := verifyChainPage(body, chain)
+		page, err := verifyChainPage(body, chain, allowsShort)
 		return page, markInvalid(err)
 	})
 }
 
 // verifyChainPage derives each index from the entry before it, so a page that
 // matches the checkpoint can omit nothing.
-func verifyChainPage(input cryptobyte.String, chain ChainRange) (chainPage, error) {
+func verifyChainPage(input cryptobyte.String, chain ChainRange, allowsShort bool) (chainPage, error) {
 	page := chainPage{nextIndex: chain.FirstIndex}
 	var indexes []uint64
 	var leafHashes [][32]byte
@@ -202,6 +212,9 @@ func verifyChainPage(input cryptobyte.String, chain ChainRange) (chainPage, erro
 		entry := ChainEntry{Index: page.nextIndex}
 		if !input.ReadUint16LengthPrefixed((*cryptobyte.String)(&entry.Data)) {
 			return chainPage{}, fmt.Errorf("chain page is truncated after %d entries", len(page.entries))
+		}
+		if allowsShort && len(entry.Data) == 0 && len(page.entries) > 0 {
+			break
 		}
 		page.entries, page.nextIndex = append(page.entries, entry), 0
 		indexes, leafHashes = append(indexes, entry.Index), append(leafHashes, receipt.HashLeaf(entry.Data))
