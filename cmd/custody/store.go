@@ -117,6 +117,9 @@ func (c *storeInitArchiveCommand) Run(ctx context.Context) error {
 	if err := datadir.CheckUser(configuration); err != nil {
 		return err
 	}
+	if err := configuration.Archive.CheckLinks(configuration.DataDirectory); err != nil {
+		return err
+	}
 	options, err := storage.NewOptions(configuration)
 	if err != nil {
 		return err

@@ -106,11 +106,7 @@ func (f *ArchiveFile) resolve(base baseDirectory, dataDirectory string) (*Archiv
 		return nil, err
 	}
 	if archive.S3 == nil {
-		// Whatever loses or replaces the data directory would take the archive with it.
-		if relative, err := filepath.Rel(dataDirectory, archive.Directory); err == nil && filepath.IsLocal(relative) {
-			return nil, fmt.Errorf("archive.url %s is inside data_directory %s", archive.Directory, dataDirectory)
-		}
-		return archive, nil
+		return archive, checkOutside(archive.Directory, dataDirectory)
 	}
 	path := base.resolvePath(f.CredentialsFile)
 	credentials, err := LoadFile(path, ParseTOML[S3CredentialsFile])
@@ -119,4 +115,29 @@ func (f *ArchiveFile) resolve(base baseDirectory, dataDirectory string) (*Archiv
 		err = errors.Join(requireField("access_key_id", credentials.AccessKeyID), requireField("secret_access_key", credentials.SecretAccessKey), checkSecretMode(path))
 	}
 	return archive, prefixError("archive.credentials_file", err)
+}
+
+// checkOutside fails for an archive that would be lost or replaced together with the data directory.
+func checkOutside(archiveDirectory, dataDirectory string) error {
+	if relative, err := filepath.Rel(dataDirectory, archiveDirectory); err == nil && filepath.IsLocal(relative) {
+		return fmt.Errorf("archive.url %s is inside data_directory %s", archiveDirectory, dataDirectory)
+	}
+	return nil
+}
+
+// CheckLinks fails if symbolic links lead the archive into dataDirectory. LoadReplica does not
+// follow them, because a start must not wait for the archive's file system.
+func (a *Archive) CheckLinks(dataDirectory string) error {
+	if a.S3 != nil {
+		return nil
+	}
+	return checkOutside(resolveLinks(a.Directory), resolveLinks(dataDirectory))
+}
+
+// resolveLinks follows the symbolic links in the part of the absolute path that exists.
+func resolveLinks(path string) string {
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		return resolved
+	}
+	return filepath.Join(resolveLinks(filepath.Dir(path)), filepath.Base(path))
 }

@@ -63,3 +63,10 @@ func TestArchiveTable(t *testing.T) {
 		}
 	}
 }
+
+func TestLinkIntoDataDirectoryIsRefused(t *testing.T) {
+	dataDirectory, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
+	assert.RequireNoError(t, os.Symlink(dataDirectory, link))
+	assert.CheckErrorText(t, (&Archive{Directory: filepath.Join(link, "new", "archive")}).CheckLinks(dataDirectory), "inside data_directory")
+	assert.RequireNoError(t, (&Archive{Directory: link + "-other"}).CheckLinks(dataDirectory))
+}

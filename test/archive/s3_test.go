@@ -145,8 +145,6 @@ func (c *s3Cluster) checkReads(t *testing.T) {
 	if !bytes.Equal(opening.Message, request.Message) || !bytes.Equal(opening.Salt, salt[:]) {
 		t.Errorf("store open has printed %+v", opening)
 	}
-	// The audit reads and verifies every entry bundle and tile.
-	cluster.NewCommand(t, "audit", "--policy", c.Manifest.PolicyFile).RequireSuccess(t)
 }
 
 // checkSlowBucket gives the bucket the latency of a provider's.
@@ -172,6 +170,11 @@ func (c *s3Cluster) checkSlowBucket(t *testing.T) {
 		calls.Wait()
 		t.Logf("%d concurrent %s of scattered entries took %s", scatteredCount, name, time.Since(start))
 	}
+
+	auditStart := time.Now()
+	// The audit reads and verifies every entry bundle and tile.
+	cluster.NewCommand(t, "audit", "--policy", c.Manifest.PolicyFile).RequireSuccess(t)
+	t.Logf("the audit took %s", time.Since(auditStart))
 
 	// A full page of a key's chain needs about 100 dependent reads, which no request has the time for.
 	reader := assert.RequireValue(logclient.New(assert.RequireValue(receipt.LoadPolicy(c.Manifest.PolicyFile)), logclient.Options{}))

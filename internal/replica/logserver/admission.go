@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/purlane/custody/internal/platform/wait"
+	"github.com/purlane/custody/internal/replica/storage"
 )
 
 // Estimated CPU time. Estimates, unlike measured wall time, do not grow when the
@@ -29,6 +30,8 @@ const (
 )
 
 const (
+	// admissionCount is the number of classes of readers.
+	admissionCount = 3
 	// The fractions of the process's cores that each class of readers may use.
 	proofCPUShare = 0.25
 	bulkCPUShare  = 0.125
@@ -56,7 +59,9 @@ type admission struct {
 	// bandwidth has one token per byte.
 	bandwidth *rate.Limiter
 	workers   chan struct{}
-	memory    *semaphore.Weighted
+	// archiveReaders has a slot for each request that reads archived data, and so holds no worker slot.
+	archiveReaders chan struct{}
+	memory         *semaphore.Weighted
 	// lowerPriority, if set, is also debited with all work and bytes. The two classes then
 	// share one limit, and only the readers of lowerPriority wait for the others.
 	lowerPriority *admission
@@ -66,10 +71,11 @@ func newAdmission(cpuShare float64, mbitPerSecond uint32) *admission {
 	coreCount, bytesPerSecond := runtime.GOMAXPROCS(0), rate.Limit(mbitPerSecond)*1e6/8
 	tokensPerSecond := cpuShare * float64(coreCount) * 1e6
 	return &admission{
-		budget:    rate.NewLimiter(rate.Limit(tokensPerSecond), int(tokensPerSecond*maxQueueTime.Seconds())),
-		bandwidth: rate.NewLimiter(cmp.Or(bytesPerSecond, rate.Inf), 2*writeSize),
-		workers:   make(chan struct{}, max(coreCount, 4)),
-		memory:    semaphore.NewWeighted(maxResponseBytes),
+		budget:         rate.NewLimiter(rate.Limit(tokensPerSecond), int(tokensPerSecond*maxQueueTime.Seconds())),
+		bandwidth:      rate.NewLimiter(cmp.Or(bytesPerSecond, rate.Inf), 2*writeSize),
+		workers:        make(chan struct{}, max(coreCount, 4)),
+		archiveReaders: make(chan struct{}, storage.MaxPublicReadCount/admissionCount),
+		memory:         semaphore.NewWeighted(maxResponseBytes),
 	}
 }
 
@@ -91,13 +97,17 @@ func (a *admission) acquireWorker(ctx context.Context, cost time.Duration) bool 
 	if a.lowerPriority != nil {
 		a.lowerPriority.chargeCost(cost)
 	}
+	return acquireSlot(a.workers)
+}
+
+func acquireSlot(slots chan<- struct{}) bool {
 	select {
-	case a.workers <- struct{}{}:
+	case slots <- struct{}{}:
 		return true
 	default:
 	}
 	select {
-	case a.workers <- struct{}{}:
+	case slots <- struct{}{}:
 		return true
 	case <-time.After(maxQueueTime):
 		return false

@@ -225,6 +225,10 @@ func (s *Server) computeResponse(request *http.Request, matched route, argument 
 	}
 	// The request is repeated without its worker slot, so that a slow archive delays no reader of local data.
 	releaseWorker()
+	if !acquireSlot(budget.archiveReaders) {
+		return response{}, errOverloaded
+	}
+	defer func() { <-budget.archiveReaders }()
 	ctx, cancel := context.WithTimeout(request.Context(), archiveTimeout)
 	defer cancel()
 	remote := *v

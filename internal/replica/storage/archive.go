@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/replica/storage/bucket"
 )
@@ -31,6 +33,8 @@ const (
 	tableIDLists TableID = TableBlocks + 1
 	// archiveReadBytes bounds one ranged read, unless its first record is larger.
 	archiveReadBytes = 2 << 20
+	// maxArchiveReadMemory bounds the bytes of the running reads, whose sizes come from the untrusted slots.
+	maxArchiveReadMemory = 256 << 20
 	// maxSuspectCount bounds the reports that wait for the archiver. A later read repeats a dropped one.
 	maxSuspectCount = 256
 )
@@ -92,10 +96,11 @@ type archiveSource struct {
 	// suspects are the objects in which a read has failed.
 	suspects chan objectID
 	exports  archiveExports
+	memory   *semaphore.Weighted
 }
 
 func newArchiveSource(shared *environment, options ArchiveOptions) *archiveSource {
-	return &archiveSource{environment: shared, ArchiveOptions: options, suspects: make(chan objectID, maxSuspectCount)}
+	return &archiveSource{environment: shared, ArchiveOptions: options, suspects: make(chan objectID, maxSuspectCount), memory: semaphore.NewWeighted(maxArchiveReadMemory)}
 }
 
 func (a *archiveSource) locateRecord(requested RecordRange) objectID {
@@ -141,6 +146,10 @@ func (a *archiveSource) readRecords(ctx context.Context, requested RecordRange, 
 	}
 	span.Count = min(requested.Count, remainingCount, maxFetchedRecordCount)
 	records, err := durable.ReadRemoteRecords(func(offset, length int64) ([]byte, error) {
+		if err := a.memory.Acquire(ctx, length); err != nil {
+			return nil, err
+		}
+		defer a.memory.Release(length)
 		data, err := a.Bucket.ReadObject(ctx, name, offset, length)
 		a.archiveMetrics.recordRead(len(data), err != nil && ctx.Err() == nil)
 		return data, err

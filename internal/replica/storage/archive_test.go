@@ -487,7 +487,7 @@ func TestHangingBucketDelaysOnlyItsOwnReaders(t *testing.T) {
 	results := make(chan error)
 	for index := range uint64(cap(s.permits[ReachPublic])) {
 		go func() {
-			_, err := s.NewReader(ctx, ReachPublic).ReadEntry(100 + 256*index)
+			_, err := s.NewReader(ctx, ReachPublic).ReadEntry(100 + 64*index)
 			results <- err
 		}()
 	}

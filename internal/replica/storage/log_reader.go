@@ -165,7 +165,10 @@ func (r *logReader) readAbsentRecords(head *treeHead, level int, first, count ui
 	case isDamaged:
 		_ = r.log.checkRecordRead(level, first, cause)
 	case err == nil && level > 0 && r.reach != ReachLocal:
-		err = r.log.runWrite(func() error { return head.tables[level].Repair(first, compressRecords(records)...) })
+		// Close waits for the background work, so that must not wait for Close in runWrite.
+		if err = r.log.checkWritable(); err == nil {
+			err = r.log.checkWrite(head.tables[level].Repair(first, compressRecords(records)...))
+		}
 	}
 	return records, err
 }

@@ -24,7 +24,7 @@ import (
 // testPeers serves the records of source. Before each true response it offers a
 // false one, which the store must reject.
 type testPeers struct {
-	t      *testing.T
+	t      testing.TB
 	source *Store
 	// responseBudget is the number of responses that are still given.
 	responseBudget  atomic.Int64
@@ -32,7 +32,7 @@ type testPeers struct {
 	chunkCount      atomic.Int64
 }
 
-func newTestPeers(t *testing.T, source *Store) *testPeers {
+func newTestPeers(t testing.TB, source *Store) *testPeers {
 	peers := &testPeers{t: t, source: source}
 	peers.responseBudget.Store(1 << 40)
 	return peers

@@ -185,7 +185,7 @@ func TestRunningStoreRepairsItsPages(t *testing.T) {
 	chain.requirePagedSnapshot(t, openTestStore(t, directory), 40)
 }
 
-func installSnapshotOf(t *testing.T, source *Store, height uint64, directory string) {
+func installSnapshotOf(t testing.TB, source *Store, height uint64, directory string) {
 	encoded := assert.RequireValue(source.ReadSnapshot(height))
 	var pages []*paged.Page
 	for _, digest := range assert.RequireValue(ListPageDigests(encoded)) {

@@ -35,6 +35,9 @@ const (
 	reachCount
 )
 
+// MaxPublicReadCount is the number of remote reads with ReachPublic that can run at a time.
+const MaxPublicReadCount = 48
+
 // reachRule bounds the remote reads of one Reach. Each has its own permits, so none can starve another.
 type reachRule struct {
 	usesArchive, usesPeers bool
@@ -51,7 +54,7 @@ var reachRules = [reachCount]reachRule{
 	ReachHolders:    {usesPeers: true, permitCount: 64, waitsForPermit: true},
 	ReachOwnArchive: {usesArchive: true, permitCount: 64, waitsForPermit: true},
 	ReachIntake:     {usesArchive: true, usesPeers: true, permitCount: 64, waitsForPermit: true, peerDelay: 200 * time.Millisecond},
-	ReachPublic:     {usesArchive: true, usesPeers: true, prefetches: true, permitCount: 16, peerDelay: 200 * time.Millisecond},
+	ReachPublic:     {usesArchive: true, usesPeers: true, prefetches: true, permitCount: MaxPublicReadCount, peerDelay: 200 * time.Millisecond},
 	// A response has up to 4 MiB, which should not load the links of the peers as well.
 	ReachBackground: {usesArchive: true, usesPeers: true, prefetches: true, permitCount: 16, waitsForPermit: true, peerDelay: 5 * time.Second},
 }
