@@ -167,8 +167,8 @@ func (l *Ledger) ListGrantedNamespaces(submitter *Submitter) []*Namespace {
 	return slices.DeleteFunc(l.ListNamespaces(), func(namespace *Namespace) bool { return !submitter.isGrantedNamespace(namespace) })
 }
 
-// DescribeNamespace returns whether namespace is frozen, and the default limits of its keys.
-func (l *Ledger) DescribeNamespace(namespace *Namespace) (isFrozen bool, limits []protocol.Allowance) {
+// DescribeNamespace returns whether namespace is frozen, and the default limits and approvers of its keys.
+func (l *Ledger) DescribeNamespace(namespace *Namespace) (isFrozen bool, limits []protocol.Allowance, approvers *protocol.Approvers) {
 	status := &l.keys[namespace.ordinal]
-	return status.isFrozen, status.limits.listBounds()
+	return status.isFrozen, status.limits.listBounds(), status.approvers.describeBounds()
 }

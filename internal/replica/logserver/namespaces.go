@@ -8,13 +8,14 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 )
 
-// Namespace is the public state of one namespace. Limits are the default ones of its keys.
+// Namespace is the public state of one namespace. Limits and Approvers are the default ones of its keys.
 type Namespace struct {
 	RootIndex uint64               `json:"-"`
 	KeyCount  int                  `json:"key_count"`
 	MaxKeys   int                  `json:"max_keys"`
 	Frozen    bool                 `json:"frozen"`
 	Limits    []protocol.Allowance `json:"limits"`
+	Approvers *protocol.Approvers  `json:"approvers,omitempty"`
 }
 
 type namespaceLookup struct {

@@ -101,7 +101,7 @@ func (p *phase) ListKeys(prefix string, offset, limit int) (keys []logserver.Key
 func (p *phase) FindNamespace(prefix string) (logserver.Namespace, bool) {
 	for _, found := range p.machine.ListNamespaces() {
 		if found.Prefix == prefix && found.Root != nil {
-			return logserver.Namespace{RootIndex: found.RootIndex, KeyCount: found.KeyCount, MaxKeys: found.MaxKeys, Frozen: found.Frozen, Limits: found.Limits}, true
+			return logserver.Namespace{RootIndex: found.RootIndex, KeyCount: found.KeyCount, MaxKeys: found.MaxKeys, Frozen: found.Frozen, Limits: found.Limits, Approvers: found.Approvers}, true
 		}
 	}
 	return logserver.Namespace{}, false

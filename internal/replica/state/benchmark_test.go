@@ -59,13 +59,14 @@ func BenchmarkMachine(b *testing.B) {
 		}
 		reportPerRequest(b)
 	})
+	buildEnvelope := buildFullEnvelope
 	measureApply := func(b *testing.B, keyIDs []string) {
 		machine := assert.RequireValue(state.New(identities.Genesis, &discardingLog{n.store, n.store.GetSize()}, n.MarshalSnapshot()))
 		batchNumber := 0
 		for b.Loop() {
 			b.StopTimer()
 			batchNumber++
-			prepared := []*state.Prepared{buildFullEnvelope(n, batchNumber, keyIDs)}
+			prepared := []*state.Prepared{buildEnvelope(n, batchNumber, keyIDs)}
 			b.StartTimer()
 			if outcome := assert.RequireValue(machine.Apply(&protocol.Block{TimestampMS: n.timestampMS}, prepared))[0]; !outcome.Applied || len(outcome.Refusals) > 0 {
 				b.Fatalf("outcome is %v", outcome)
@@ -79,4 +80,10 @@ func BenchmarkMachine(b *testing.B) {
 	n.applyOperations(governance.SetLimits("", keyIDs, limit), governance.SetLimits("backend", nil, limit))
 	b.Run("ApplyWithLimits", func(b *testing.B) { measureApply(b, keyIDs) })
 	b.Run("ApplyOneKeyWithLimits", func(b *testing.B) { measureApply(b, keyIDs[:1]) })
+	n.applyOperations(governance.SetLimits("", keyIDs, newEuroLimit(0, 0)), governance.SetApprovers("", keyIDs, listApprovers(2, "x", "y", "z"), limit))
+	buildEnvelope = func(n *node, batchNumber int, keyIDs []string) *state.Prepared {
+		requests := listFullEnvelope(batchNumber, keyIDs)
+		return n.prepareEnvelope(n.signApproved(n.approveRequests("x y", requests...), requests...))
+	}
+	b.Run("ApplyWithApprovals", func(b *testing.B) { measureApply(b, keyIDs) })
 }

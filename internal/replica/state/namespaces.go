@@ -20,8 +20,9 @@ type Namespace struct {
 	Prefix            string
 	KeyCount, MaxKeys int
 	Frozen            bool
-	// Limits are the default ones of its keys.
-	Limits []protocol.Allowance
+	// Limits and Approvers are the default ones of its keys.
+	Limits    []protocol.Allowance
+	Approvers *protocol.Approvers
 	// Root is nil, and the other fields below are 0, until the generation of the root key has ended.
 	Root      *frost.GroupKey
 	Holders   protocol.PartySet
@@ -30,7 +31,7 @@ type Namespace struct {
 
 func (m *Machine) describeNamespace(namespace *governance.Namespace) Namespace {
 	described := Namespace{Prefix: namespace.Prefix, KeyCount: m.ledger.CountDerivedKeys(namespace), MaxKeys: namespace.MaxKeys}
-	described.Frozen, described.Limits = m.ledger.DescribeNamespace(namespace)
+	described.Frozen, described.Limits, described.Approvers = m.ledger.DescribeNamespace(namespace)
 	if root, found := m.roots.FindPrefixOf([]byte(namespace.Prefix)); found {
 		described.Root, described.Holders, described.RootIndex = &root.groupKey, m.holders[root.ceremonyID], root.index
 	}

@@ -216,12 +216,16 @@ func TestSeventhPartyBecomesHolder(t *testing.T) {
 	}
 }
 
-func buildFullEnvelope(n *node, batchNumber int, keyIDs []string) *state.Prepared {
+func listFullEnvelope(batchNumber int, keyIDs []string) []request {
 	requests := make([]request, protocol.MaxEnvelopeRequests)
 	for i := range requests {
 		requests[i] = newPayout(fmt.Sprintf("payout-%08d-%04d", batchNumber, i), keyIDs[i*7919%len(keyIDs)], "1250.00 EUR")
 	}
-	return n.prepareEnvelope(n.signRequests("backend", backendKey, requests...))
+	return requests
+}
+
+func buildFullEnvelope(n *node, batchNumber int, keyIDs []string) *state.Prepared {
+	return n.prepareEnvelope(n.signRequests("backend", backendKey, listFullEnvelope(batchNumber, keyIDs)...))
 }
 
 func TestApplyDoesNotAllocateForEachRequest(t *testing.T) {
