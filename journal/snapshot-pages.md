@@ -80,7 +80,8 @@ The first run met every goal, so the remaining costs were not profiled in a clus
 With 5 million keys and the whole cluster on three cores of a busy host, one run had a restart of 0.9 s, and a party with an empty disk counted after 9.3 s. With 1.1 million that took 12.1 s,
 because the party was not far enough behind for a snapshot, and derived each key again.
 
-No cluster has run for a day. The memory and the restart with 97 buckets for each active key are therefore those of the table alone.
+No cluster has run for a day. A separate program built the table with 97 buckets for each of a million keys, and saved it in a store as 1,432 MiB. With the replica's collector setting its peak was 2.46 GiB,
+to which the tree's copy of the public keys would add 0.37 GiB until a restart. On three busy cores, opening that store and restoring the table took 2.3 to 2.9 s, and 2.7 to 2.9 s after evicting the files from the page cache, in three runs each.
 
 ## Pages on disk
 
