@@ -39,6 +39,7 @@ var (
 	hasPayouts      = flag.Bool("payouts", false, "the generated requests are payouts")
 	keepsRules      = flag.Bool("keep-rules", false, "leave the cluster at block version 4, which an earlier release can run")
 	filterMemoryMiB = flag.Uint("filter-mib", 0, "filter_memory_mib of each replica, or 0 for the default")
+	awaitsBackfill  = flag.Bool("complete", true, "BenchmarkRejoin waits until the party is complete")
 	requestRate     = flag.Float64("rate", 12000, "requests per second")
 	loadDuration    = flag.Duration("duration", 30*time.Second, "length of the load")
 	roundTrip       = flag.Duration("rtt", 30*time.Millisecond, "round trip between parties")
@@ -63,6 +64,15 @@ func startExtendedCluster(b *testing.B, editParty func(*devnet.PartyPlan)) *clus
 	})
 }
 
+var metricsMutex sync.Mutex
+
+// reportMetric is B.ReportMetric for concurrent callers.
+func reportMetric(b *testing.B, value float64, unit string) {
+	metricsMutex.Lock()
+	defer metricsMutex.Unlock()
+	b.ReportMetric(value, unit)
+}
+
 func getWorkload() Workload {
 	return Workload{KeyCount: devnet.DefaultKeyCount, HasPayouts: *hasPayouts}
 }
@@ -77,7 +87,7 @@ func BenchmarkExtend(b *testing.B) {
 		// Each party copies the last segment of the chain, so that has only empty blocks.
 		EmptyBlockCount: storage.SegmentSize,
 	}))
-	b.ReportMetric(time.Since(start).Seconds(), "extend-s")
+	reportMetric(b, time.Since(start).Seconds(), "extend-s")
 	var mergers errgroup.Group
 	for _, id := range protocol.AllParties.ListMembers() {
 		mergers.Go(func() error { return mergeIndex(b, storage.GetDirectory(created.GetParty(id).DataDirectory)) })
@@ -127,12 +137,12 @@ func sendFreshRequests(ctx context.Context, b *testing.B, prefix string, running
 		b.Errorf("%d wrong answers %v and %d misses %v", report.WrongCount, report.WrongExamples, report.MissCount, report.ErrorDetails)
 	}
 	for unit, latency := range map[string]loadgen.Latency{"p50-ms": report.P50, "p99-ms": report.P99, "worst-window-p99-ms": report.WorstWindowP99} {
-		b.ReportMetric(time.Duration(latency).Seconds()*1000, prefix+unit)
+		reportMetric(b, time.Duration(latency).Seconds()*1000, prefix+unit)
 	}
 	for _, usage := range report.Roles {
 		if usage.Role == "replica" {
-			b.ReportMetric(usage.CPUMicroseconds, prefix+"replicas-cpu-µs")
-			b.ReportMetric(float64(usage.PeakRSSBytes>>20), prefix+"replica-MiB")
+			reportMetric(b, usage.CPUMicroseconds, prefix+"replicas-cpu-µs")
+			reportMetric(b, float64(usage.PeakRSSBytes>>20), prefix+"replica-MiB")
 		}
 	}
 }
@@ -205,14 +215,14 @@ func BenchmarkLoad(b *testing.B) {
 	sendFreshRequests(b.Context(), b, "", running, sdk, *loadDuration)
 	tasks.Wait()
 	// Each old request also reads a page, which adds 0.02.
-	b.ReportMetric((readMetric(b, party, "id_index_page_reads_total")-readCount)/(readMetric(b, party, "entries")-size), "index-reads/fresh-request")
+	reportMetric(b, (readMetric(b, party, "id_index_page_reads_total")-readCount)/(readMetric(b, party, "entries")-size), "index-reads/fresh-request")
 
 	start := time.Now()
 	party.Replica.Kill()
 	assert.RequireNoError(b, party.Replica.Start())
 	waitForState(b, "restart-s", start, func() error { return running.CheckParty(b.Context(), syncingParty) })
 	waitForFilters(b, party)
-	b.ReportMetric(time.Since(start).Seconds(), "filters-s")
+	reportMetric(b, time.Since(start).Seconds(), "filters-s")
 }
 
 // waitForState reports the seconds from start until check returns nil. It fails after the time for 10^8 entries at 100 Mbit/s.
@@ -221,10 +231,11 @@ func waitForState(b *testing.B, unit string, start time.Time, check func() error
 	defer cancel()
 	for err := check(); err != nil; err = check() {
 		if wait.SleepFor(ctx, 50*time.Millisecond) != nil {
-			b.Fatalf("%s: %v", unit, err)
+			b.Errorf("%s: %v", unit, err)
+			return
 		}
 	}
-	b.ReportMetric(time.Since(start).Seconds(), unit)
+	reportMetric(b, time.Since(start).Seconds(), unit)
 }
 
 // BenchmarkRejoin wipes a party under load, while two of its peers send false stored data. Two
@@ -250,22 +261,29 @@ func BenchmarkRejoin(b *testing.B) {
 	stopLoad()
 	tasks.Wait()
 	running.KillParties(killedParties)
-	b.ReportMetric(readMetric(b, party, "fetched_bytes_total")/1e6, "rejoin-MB")
-	tasks.Go(func() {
-		waitForState(b, "indexed-s", start, func() error {
-			return checkReport(b, party, func(report *status.Report) bool { return !report.Storage.IsJoiner })
-		})
-	})
+	reportMetric(b, readMetric(b, party, "fetched_bytes_total")/1e6, "rejoin-MB")
+	var backfill sync.WaitGroup
+	defer backfill.Wait()
+	if *awaitsBackfill {
+		backfill.Go(func() { measureBackfill(b, party, start) })
+	}
 	tasks.Go(func() { sendFreshRequests(b.Context(), b, "five-", running, sdk, *loadDuration) })
 	summary, err := sendOldRequests(b, sdk)
 	checkSummary(b, "old", summary, err)
 	tasks.Wait()
-
+	reportMetric(b, readMetric(b, party, "fetched_bytes_total")/1e6, "five-MB")
 	running.StartParties(b, killedParties)
+	running.WaitForParties(b, killedParties)
+}
+
+func measureBackfill(b *testing.B, party *devnet.Party, start time.Time) {
+	waitForState(b, "indexed-s", start, func() error {
+		return checkReport(b, party, func(report *status.Report) bool { return !report.Storage.IsJoiner })
+	})
 	waitForState(b, "complete-s", start, func() error {
 		return checkReport(b, party, func(report *status.Report) bool { return report.Complete })
 	})
-	b.ReportMetric(readMetric(b, party, "fetched_bytes_total")/1e6, "complete-MB")
+	reportMetric(b, readMetric(b, party, "fetched_bytes_total")/1e6, "complete-MB")
 }
 
 func checkReport(b *testing.B, party *devnet.Party, isExpected func(*status.Report) bool) error {

@@ -56,7 +56,8 @@ func TestJoiner(t *testing.T) {
 	options.EditParty = func(plan *devnet.PartyPlan) error { history.forger.insertProxies(t, plan); return nil }
 	history.Cluster = cluster.Start(t, options)
 	_ = t.Run("empty disk", func(t *testing.T) { history.checkJoiner(t, 0, func(string) error { return nil }) }) &&
-		t.Run("old disk", func(t *testing.T) { history.checkJoiner(t, 100, history.restoreBackup) })
+		t.Run("old disk", func(t *testing.T) { history.checkJoiner(t, 100, history.restoreBackup) }) &&
+		t.Run("store check", history.checkRebuiltStore)
 }
 
 func (h *joinerHistory) restoreBackup(dataDirectory string) error {
@@ -103,10 +104,11 @@ func (h *joinerHistory) checkJoiner(t *testing.T, firstNumber uint64, restore fu
 	h.checkOldIDs(t, firstNumber+75)
 	h.StartParties(t, killedParties)
 	cluster.WaitUntil(t, "seven complete parties", func() error { return h.checkStatusText(t, "Planned work may start.") })
-	party.Kill()
-	h.newStoreCommand(t, party.ID, "check", "--policy", h.Manifest.PolicyFile).RequireSuccess(t)
-	assert.RequireNoError(t, party.Start())
-	h.WaitForParties(t, protocol.AllParties)
+}
+
+func (h *joinerHistory) checkRebuiltStore(t *testing.T) {
+	h.GetParty(syncingParty).Kill()
+	h.newStoreCommand(t, syncingParty, "check", "--policy", h.Manifest.PolicyFile).RequireSuccess(t)
 }
 
 func fetchReport(t testing.TB, party *devnet.Party) *status.Report {

@@ -53,14 +53,6 @@ func (x *requestIndex) isBackfilling() bool {
 	return x.getLiveIndex() != x.ids || x.ids.GetEnd() < x.log.openedSize
 }
 
-// GetIndexedSize returns the number of entries, from the first, that a lookup searches. It is 0 at a joiner.
-func (x *requestIndex) GetIndexedSize() uint64 {
-	if !x.isIndexCompleted() {
-		return 0
-	}
-	return x.log.GetSize()
-}
-
 func (x *requestIndex) getRecentIndexPath() string {
 	return filepath.Join(x.directory, recentIndexDirectory)
 }
@@ -88,7 +80,7 @@ func (x *requestIndex) startIndex() error {
 		return x.openRecentIndex()
 	}
 	if err := x.completeMainIndex(); err != nil {
-		return err
+		return fmt.Errorf("the store lacks entries of its snapshot, which a running replica fetches: %w", err)
 	}
 	close(x.completed)
 	return x.checkWrite(os.RemoveAll(x.getRecentIndexPath()))
