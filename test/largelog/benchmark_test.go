@@ -239,7 +239,7 @@ func waitForState(b *testing.B, unit string, start time.Time, check func() error
 }
 
 // BenchmarkRejoin wipes a party under load, while two of its peers send false stored data. Two
-// other parties are killed as soon as it counts, so each later answer needs it, for old IDs too.
+// other parties are killed as soon as it counts, so each later answer needs it. The load is then fresh, and then mixed with old IDs.
 func BenchmarkRejoin(b *testing.B) {
 	var forger storeForger
 	forger.isEnabled.Store(true)
@@ -267,11 +267,12 @@ func BenchmarkRejoin(b *testing.B) {
 	if *awaitsBackfill {
 		backfill.Go(func() { measureBackfill(b, party, start) })
 	}
-	tasks.Go(func() { sendFreshRequests(b.Context(), b, "five-", running, sdk, *loadDuration) })
+	sendFreshRequests(b.Context(), b, "five-", running, sdk, *loadDuration)
+	tasks.Go(func() { sendFreshRequests(b.Context(), b, "mixed-", running, sdk, *loadDuration) })
 	summary, err := sendOldRequests(b, sdk)
 	checkSummary(b, "old", summary, err)
 	tasks.Wait()
-	reportMetric(b, readMetric(b, party, "fetched_bytes_total")/1e6, "five-MB")
+	reportMetric(b, readMetric(b, party, "fetched_bytes_total")/1e6, "mixed-MB")
 	running.StartParties(b, killedParties)
 	running.WaitForParties(b, killedParties)
 }

@@ -357,7 +357,9 @@ type RecordRange struct {
 	// The server answers from its disk, and does not wait for its archive.
 	LocalOnly bool `protobuf:"varint,4,opt,name=local_only,json=localOnly,proto3" json:"local_only,omitempty"`
 	// For the table of snapshot pages, the digest of the one page.
-	Digest        []byte `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Unless it is 0, the response ends with the record that reaches this size.
+	ByteLimit     uint32 `protobuf:"varint,6,opt,name=byte_limit,json=byteLimit,proto3" json:"byte_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,6 +427,13 @@ func (x *RecordRange) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *RecordRange) GetByteLimit() uint32 {
+	if x != nil {
+		return x.ByteLimit
+	}
+	return 0
 }
 
 // OpeningQuery asks for a request's entry, and its salt and message.
@@ -754,14 +763,16 @@ const file_store_proto_rawDesc = "" +
 	"\tpositions\x18\x02 \x03(\rR\tpositions\"?\n" +
 	"\rSnapshotPiece\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x86\x01\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xa5\x01\n" +
 	"\vRecordRange\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\x04R\x05count\x12\x1d\n" +
 	"\n" +
 	"local_only\x18\x04 \x01(\bR\tlocalOnly\x12\x16\n" +
-	"\x06digest\x18\x05 \x01(\fR\x06digest\"C\n" +
+	"\x06digest\x18\x05 \x01(\fR\x06digest\x12\x1d\n" +
+	"\n" +
+	"byte_limit\x18\x06 \x01(\rR\tbyteLimit\"C\n" +
 	"\fOpeningQuery\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +

@@ -165,7 +165,7 @@ func (h *Host) publishStatus(now time.Time) {
 		IsBehind: !current.CaughtUp, IsNeeded: !h.config.IsQuorumAhead(), IsLeader: current.Leader == h.config.Replica.Party,
 	})
 	h.loop.load.recordLogSize(h.config.Store.GetSize(), h.config.Store.GetTimestampMS())
-	h.config.Transfer.Budget.SetLoad(h.loop.load.classifyLoad(now, &current))
+	h.config.Transfer.SetLoad(h.loop.load.classifyLoad(now, &current))
 	if current == *previous {
 		return
 	}

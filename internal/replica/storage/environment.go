@@ -43,7 +43,8 @@ type environment struct {
 	background sync.WaitGroup
 	// closeMutex is held for reading during each runWrite, and for writing by Close.
 	closeMutex sync.RWMutex
-	isClosed   atomic.Bool
+	// isStarted is false while the replica waits for Start, and so has no live traffic.
+	isStarted, isClosed atomic.Bool
 
 	stopOnce sync.Once
 	failed   chan struct{}

@@ -214,6 +214,7 @@ func (s *Store) Start() error {
 	if listedSize == s.openedSnapshot.edge.size {
 		s.attachmentList.isComplete.Store(true)
 	}
+	s.isStarted.Store(true)
 	if s.peers != nil {
 		s.background.Go(func() {
 			// Without its catalog, the store takes the deleted chunks for lost, and would fetch them all.

@@ -29,7 +29,9 @@ type RecordRange struct {
 	First, Count uint64
 	// IsLocalOnly asks a peer to answer from its disk, and not from its archive.
 	IsLocalOnly bool
-	Digest      protocol.Digest
+	// IsBackground lets the fetch yield to the live traffic.
+	IsBackground bool
+	Digest       protocol.Digest
 }
 
 // ErrUnprovenRequest rejects a response without blaming its sender: its first block is not

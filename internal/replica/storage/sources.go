@@ -103,7 +103,7 @@ func (e *environment) fetchRecords(ctx context.Context, reach Reach, requested R
 		return nil, &fetchError{requested, err}
 	}
 	defer func() { <-e.permits[reach] }()
-	requested.IsLocalOnly = reach == ReachHolders
+	requested.IsLocalOnly, requested.IsBackground = reach == ReachHolders, reach == ReachBackground && e.isStarted.Load()
 	records, err := raceSources(ctx, sources, hedgeDelay, requested, verify)
 	if err != nil {
 		return nil, &fetchError{requested, err}

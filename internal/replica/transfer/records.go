@@ -27,6 +27,14 @@ func (s *Service) FetchRecords(ctx context.Context, requested storage.RecordRang
 	if requested.Table == storage.TablePages {
 		request.GetRecords().Digest = requested.Digest[:]
 	}
+	if requested.IsBackground {
+		byteLimit, err := s.pacer.waitForTurn(ctx)
+		defer func() { s.pacer.chargeResponse(time.Now(), byteLimit, countBytes(verified)) }()
+		if err != nil {
+			return nil, err
+		}
+		request.GetRecords().ByteLimit = uint32(byteLimit)
+	}
 	err = s.fetchVerified(ctx, request, 1, func(response *wire.StoreResponse) (completeness, error) {
 		records, err := getRecords(response, requested)
 		if err != nil || len(records) == 0 {

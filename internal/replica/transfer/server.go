@@ -116,6 +116,9 @@ func (s *session) buildResponse(request *wire.StoreRequest, byteLimit int) *wire
 	case *wire.StoreRequest_Records:
 		requested := storage.RecordRange{Table: storage.TableID(body.Records.GetTable()), First: body.Records.GetFirst(), Count: body.Records.GetCount(), IsLocalOnly: body.Records.GetLocalOnly()}
 		copy(requested.Digest[:], body.Records.GetDigest())
+		if requestedLimit := int(body.Records.GetByteLimit()); requestedLimit > 0 {
+			byteLimit = min(byteLimit, requestedLimit)
+		}
 		records := s.store.ExportRecords(requested, byteLimit)
 		if requested.Table == storage.TableBlocks {
 			response.Frames = records[:min(len(records), maxFramesPerResponse)]

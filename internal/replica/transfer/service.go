@@ -33,6 +33,7 @@ type Service struct {
 	// Budget limits what each requester is sent.
 	Budget *Budget
 
+	pacer      pacer
 	logger     *slog.Logger
 	metrics    metrics
 	membership atomic.Pointer[protocol.Membership]
@@ -59,7 +60,7 @@ type metrics struct {
 // New returns a service without connections. Its requests wait for Connect.
 func New(logger *slog.Logger, registerer prometheus.Registerer) *Service {
 	factory := promauto.With(registerer)
-	return &Service{Budget: &Budget{rate: minRate}, logger: logger, connected: make(chan struct{}), metrics: metrics{
+	return &Service{Budget: &Budget{rate: minRate}, pacer: pacer{rate: minRate}, logger: logger, connected: make(chan struct{}), metrics: metrics{
 		receivedBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "custody_storage_fetched_bytes_total", Help: "Bytes of finalized blocks, snapshots and stored records received from peers.",
 		}),
@@ -72,11 +73,18 @@ func New(logger *slog.Logger, registerer prometheus.Registerer) *Service {
 	}}
 }
 
+// SetLoad reports the state of the live traffic, which limits what is sent and what is fetched in the background.
+func (s *Service) SetLoad(load Load) {
+	s.Budget.SetLoad(load)
+	s.pacer.setCongested(load.IsCongested)
+}
+
 // Connect keeps a connection to each peer until ctx ends, so that a replica that
 // falls behind loses no round trips to handshakes. Calls must not overlap. A request
 // that is open when one epoch ends continues with the peers of the next.
 func (s *Service) Connect(ctx context.Context, peers Peers) {
 	s.membership.Store(peers.Membership)
+	s.pacer.setCongested(false)
 	s.mutex.Lock()
 	s.isPending = peers.Self == 0
 	s.mutex.Unlock()
