@@ -30,7 +30,7 @@ type callClass int
 
 // The classes are admitted in this order.
 const (
-	// classWrite is a call that fits targetEnvelopeLoad. Only such calls share an envelope.
+	// classWrite is a call that fits baseEnvelopeLoad. Only such calls share an envelope.
 	classWrite callClass = iota
 	classLargeWrite
 	classRead
@@ -49,7 +49,7 @@ func (c *call) getClass() callClass {
 	switch {
 	case c.kind == protocol.KindLookups || c.kind == protocol.KindAllowances:
 		return classRead
-	case c.load.exceedsLimit(targetEnvelopeLoad):
+	case c.load.exceedsLimit(baseEnvelopeLoad):
 		return classLargeWrite
 	default:
 		return classWrite
@@ -71,7 +71,7 @@ type waitQueue struct {
 	waiters list.List // of *call, oldest first
 	// load is that of the waiters, and inFlight that of the admitted calls.
 	load, inFlight load
-	// largeCalls holds the waiters that exceed targetEnvelopeLoad, so maxWaitingLoad allows about 500.
+	// largeCalls holds the waiters that exceed baseEnvelopeLoad, so maxWaitingLoad allows about 500.
 	largeCalls []*call
 	// excess is the cost by which arrivals have exceeded answers while there was no spare capacity. The
 	// rest of the queue is the backlog of a stall, or waits for the grant to grow.
@@ -256,8 +256,9 @@ func (a *admission) listWaiting() (calls []*call) {
 	return calls
 }
 
+// admitWaiters reports the calls that it admits together in the order of their arrival, so the oldest gets the first envelope.
 func (a *admission) admitWaiters(now time.Time, class callClass) {
-	queue := &a.queues[class]
+	queue, firstIndex := &a.queues[class], len(a.decided)
 	for queue.waiters.Len() > 0 && a.hasRoom(now, class) {
 		next := queue.waiters.Front()
 		if a.isGrowing(queue) || a.isOverloaded(now, queue) || queue.hasExpiredCall {
@@ -265,6 +266,7 @@ func (a *admission) admitWaiters(now time.Time, class callClass) {
 		}
 		a.admitCall(next.Value.(*call))
 	}
+	slices.SortStableFunc(a.decided[firstIndex:], func(x, y *call) int { return x.arrivedAt.Compare(y.arrivedAt) })
 }
 
 // refuseWaiters enforces maxOverloadWait, maxWait and maxWaitingLoad.

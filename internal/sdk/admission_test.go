@@ -86,7 +86,7 @@ func TestBacklogOfAnOutageDelaysNoLaterCall(t *testing.T) {
 			m.overloadedCount, m.longestLatency, m.countWaiting())
 	}
 	// The envelope that is being signed has no answers yet.
-	if expected := int(maxWait.Seconds())*capacity - targetEnvelopeLoad.requestCount; m.answerCount < expected {
+	if expected := int(maxWait.Seconds())*capacity - baseEnvelopeLoad.requestCount; m.answerCount < expected {
 		t.Errorf("got %d answers, expected at least %d", m.answerCount, expected)
 	}
 }

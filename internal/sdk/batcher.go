@@ -3,30 +3,41 @@ package sdk
 import (
 	"time"
 
+	"github.com/purlane/custody/internal/network/credit"
 	"github.com/purlane/custody/internal/protocol"
 )
 
 // The cluster's cost for an envelope and its block hardly depends on their size, so
 // a busy client spends most of the latency budget on the gap between envelopes.
 const (
+	// Each call in the last envelope, or else each envelope in flight, adds gapStep to the gap. A caller without
+	// concurrency therefore does not wait, and a latency of L gives a gap of about sqrt(L × gapStep).
+	gapStep = 4 * time.Millisecond
 	// busyGap exceeds the leader's block interval, so a request waits only here.
 	busyGap = 20 * time.Millisecond
-	// Each call in an envelope adds gapPerCall to the next gap, up to busyGap. A
-	// caller without concurrency therefore does not wait.
-	gapPerCall = 4 * time.Millisecond
-	// The gap is at least gapPerEnvelope for each envelope in flight, up to maxGap, so a
-	// slow cluster gets larger envelopes: sqrt(L × gapPerEnvelope) at a latency of L.
-	gapPerEnvelope = 700 * time.Microsecond
-	maxGap         = 40 * time.Millisecond
+	// The gap grows from busyGap to maxGap only while calls keep arriving. A fixed number
+	// of callers that all wait would only lose throughput.
+	maxGap = 36 * time.Millisecond
 )
 
+// An envelope may take 1/grantDivisor of the client's grant, which lasts for about half a second. So its
+// work takes about as long as maxGap, and the envelopes in flight overlap in the cluster's pipeline.
+const grantDivisor = 16
+
 var (
-	// targetEnvelopeLoad is small enough that the envelopes of a large call
-	// overlap in the cluster's pipeline.
-	targetEnvelopeLoad = load{requestCount: 512, byteCount: 512 << 10}
+	// baseEnvelopeLoad fits an envelope with any grant. Its byteCount holds for larger ones too,
+	// and bounds the time for which an envelope occupies a party's link.
+	baseEnvelopeLoad = load{requestCount: 512, byteCount: 512 << 10}
 	// maxEnvelopeLoad leaves room for the header, submitter ID and signature.
 	maxEnvelopeLoad = load{requestCount: protocol.MaxEnvelopeRequests, byteCount: protocol.MaxEnvelopeSize - 256}
 )
+
+// computeTargetLoad returns the load at which an envelope is full.
+func computeTargetLoad(grant credit.Grant) load {
+	target := baseEnvelopeLoad
+	target.requestCount = min(max(int(grant.Limit/grantDivisor), target.requestCount), maxEnvelopeLoad.requestCount)
+	return target
+}
 
 // batcher merges the calls of one kind into envelopes. It reads no clock.
 type batcher struct {
@@ -34,6 +45,8 @@ type batcher struct {
 	pending          []item
 	pendingLoad      load
 	pendingCallCount int
+	// lastAddedAt is when the newest of those calls was added.
+	lastAddedAt time.Time
 	// complete holds the envelopes that need not wait for the gap.
 	complete      [][]item
 	inFlightCount int
@@ -43,24 +56,24 @@ type batcher struct {
 }
 
 // addCall lets a call that fits one envelope share it with other calls.
-func (b *batcher) addCall(now time.Time, added *call) {
+func (b *batcher) addCall(now time.Time, added *call, grant credit.Grant) {
 	if added.getClass() == classLargeWrite || added.kind == protocol.KindAllowances {
 		for _, items := range added.envelopes {
 			b.completeEnvelope(now, items, 1)
 		}
 		return
 	}
-	if len(b.pending) > 0 && b.pendingLoad.addLoad(added.load).exceedsLimit(targetEnvelopeLoad) {
+	if len(b.pending) > 0 && b.pendingLoad.addLoad(added.load).exceedsLimit(computeTargetLoad(grant)) {
 		b.completePending(now)
 	}
 	b.pending, b.pendingLoad = append(b.pending, added.envelopes[0]...), b.pendingLoad.addLoad(added.load)
-	b.pendingCallCount++
+	b.pendingCallCount, b.lastAddedAt = b.pendingCallCount+1, now
 }
 
 // takeEnvelopes returns those to send now. remainingGap is positive if items still wait.
-func (b *batcher) takeEnvelopes(now time.Time, grantedGap time.Duration) (envelopes [][]item, remainingGap time.Duration) {
+func (b *batcher) takeEnvelopes(now time.Time, grant credit.Grant) (envelopes [][]item, remainingGap time.Duration) {
 	if len(b.pending) > 0 {
-		remainingGap = b.computeGap(grantedGap) - now.Sub(b.lastSentAt)
+		remainingGap = b.computeGap(grant) - now.Sub(b.lastSentAt)
 		if remainingGap <= 0 {
 			b.completePending(now)
 		}
@@ -70,11 +83,15 @@ func (b *batcher) takeEnvelopes(now time.Time, grantedGap time.Duration) (envelo
 }
 
 // computeGap returns the least time from the last envelope to the next one that is not full.
-// grantedGap is the time that the parties add for their other clients.
-func (b *batcher) computeGap(grantedGap time.Duration) time.Duration {
-	concurrencyGap := min(time.Duration(b.lastCallCount)*gapPerCall, busyGap)
-	backlogGap := min(time.Duration(b.inFlightCount)*gapPerEnvelope, maxGap)
-	return max(concurrencyGap, backlogGap) + grantedGap
+func (b *batcher) computeGap(grant credit.Grant) time.Duration {
+	gap := time.Duration(max(b.lastCallCount, b.inFlightCount)) * gapStep
+	baseGap := min(gap, busyGap) + grant.EnvelopeGap
+	if grant.IsSaturated {
+		// The calls have already waited for credits, and the parties extend the gap if their processors are the cause.
+		return baseGap
+	}
+	arrivalGap := b.lastAddedAt.Sub(b.lastSentAt) + gapStep
+	return max(baseGap, min(gap, arrivalGap, maxGap))
 }
 
 func (b *batcher) completePending(now time.Time) {

@@ -70,7 +70,7 @@ func (e *Engine) RunCall(ctx context.Context, kind protocol.EnvelopeKind, reques
 	groupByRequestID(requests, positions)
 	for isFirst := true; len(positions) > 0; isFirst = false {
 		var envelopes [][]int
-		envelopes, positions = splitPositions(requests, positions, targetEnvelopeLoad)
+		envelopes, positions = splitPositions(requests, positions, computeTargetLoad(e.dispatcher.cluster.Load().grant))
 		c := &call{ctx: ctx, kind: kind, arrivedAt: arrivedAt, done: make(chan struct{}), results: results}
 		c.copyRequests(requests, envelopes, e.messages.estimateResponseSize(kind))
 		isSent, err := e.waitForCall(c, timeout.C)

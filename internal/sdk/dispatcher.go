@@ -186,7 +186,7 @@ func (d *dispatcher) admitCalls(now time.Time) {
 	for _, decided := range d.admission.decideCalls(now) {
 		switch decided.verdict {
 		case verdictAdmitted:
-			d.batchers[decided.kind].addCall(now, decided)
+			d.batchers[decided.kind].addCall(now, decided, d.admission.grant)
 		case verdictOverloaded:
 			decided.refuseCall(ErrOverloaded)
 		case verdictExpired:
@@ -215,7 +215,7 @@ func (d *dispatcher) describeExpiry() error {
 func (d *dispatcher) startEnvelopes(now time.Time) (delay time.Duration, isBusy bool) {
 	delay, isBusy = busyPingInterval, d.admission.getWaiting().requestCount > 0
 	for kind, merged := range d.batchers {
-		envelopes, remainingGap := merged.takeEnvelopes(now, d.admission.grant.EnvelopeGap)
+		envelopes, remainingGap := merged.takeEnvelopes(now, d.admission.grant)
 		d.admission.envelopeCount += len(envelopes)
 		for _, items := range envelopes {
 			go d.engine.runEnvelope(kind, items)

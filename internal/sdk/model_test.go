@@ -199,7 +199,7 @@ func (m *queueModel) admitCalls(client *modelClient) {
 			m.overloadedCount++
 		}
 		if decided.verdict == verdictAdmitted {
-			client.batchers[class].addCall(m.now, decided)
+			client.batchers[class].addCall(m.now, decided, client.admission.grant)
 		} else if !decided.arrivedAt.Before(m.countedFrom) {
 			client.refusalCounts[class]++
 		}
@@ -208,7 +208,7 @@ func (m *queueModel) admitCalls(client *modelClient) {
 
 func (m *queueModel) sendEnvelopes(client *modelClient) {
 	for class := range classCount {
-		envelopes, _ := client.batchers[class].takeEnvelopes(m.now, client.admission.grant.EnvelopeGap)
+		envelopes, _ := client.batchers[class].takeEnvelopes(m.now, client.admission.grant)
 		for _, items := range envelopes {
 			size := measureItems(items)
 			ticket := client.account.OpenTicket(m.now, size.requestCount, size.byteCount+size.responseByteCount)

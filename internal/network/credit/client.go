@@ -16,7 +16,7 @@ const (
 	// In slow start, a client may spend its share once in each initialLatency.
 	initialLatency = 150 * time.Millisecond
 	// A commit counts as stalled once it has taken minStallTime, commitRoundTripCount round trips, and 1.5 times the latest one.
-	minStallTime         = 600 * time.Millisecond
+	minStallTime         = 570 * time.Millisecond
 	commitRoundTripCount = 4
 	// A commit time of up to toleratedCommitTime never counts as queueing. The estimate of that wait
 	// is rough, and refusing calls to avoid it would be worse than the latency.

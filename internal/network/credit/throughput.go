@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// A round lasts for one latency, and at least minRoundDuration, which averages over several blocks.
-	minRoundDuration = 250 * time.Millisecond
+	minRoundDuration = 160 * time.Millisecond
 	// Without a standing queue, a low throughput may only show a low demand or a stall. A
 	// round then keeps retainedFraction of the previous rate.
 	retainedFraction = 0.7
