@@ -13,10 +13,17 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 )
 
-// compressionQueueSize is the backlog of a connection above which its signing packages
-// are compressed. That halves them and costs the party three square roots an item, so it
-// pays only while the link is the bottleneck. journal/compact-results.md has the figures.
-const compressionQueueSize = 96 << 10
+// Compression halves a signing package and costs the party three square roots an item, so it pays only while
+// the link is the bottleneck. journal/compact-results.md has the figures.
+const (
+	compressionQueueSize = 96 << 10
+	// The writer takes far less than compressionBacklogDuration to pass a burst to a link that has room.
+	compressionBacklogDuration = 8 * time.Millisecond
+)
+
+func isLinkFull(conn *transport.Conn) bool {
+	return conn.IsCongested() || conn.GetBacklogDuration() > compressionBacklogDuration && conn.GetQueuedBytes() > compressionQueueSize
+}
 
 // Session is one attempt at a task, with one job for each signer.
 type Session struct {
@@ -55,7 +62,7 @@ func (s *Session) SendJobs(job *wire.Job) (byteCount int) {
 	for _, member := range s.scheduled.Jobs {
 		conn := s.Conns[member.Party-1]
 		job.SigningPackage = signingPackage
-		if job.Kind == wire.Job_KIND_PAYOUTS && (conn.IsCongested() || conn.GetQueuedBytes() > compressionQueueSize) {
+		if job.Kind == wire.Job_KIND_PAYOUTS && isLinkFull(conn) {
 			job.SigningPackage = curve.CompressEncodings(signingPackage)
 		}
 		job.PoolId, job.FirstSequence = member.PoolID, member.FirstSequence

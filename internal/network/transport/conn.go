@@ -85,8 +85,9 @@ type Conn struct {
 	// intervalBytes counts the payload received in the current keepalive interval.
 	intervalBytes atomic.Int64
 
-	// The writer sets isCongested.
-	isCongested atomic.Bool
+	// The writer sets isCongested and backlogDuration.
+	isCongested     atomic.Bool
+	backlogDuration atomic.Int64
 
 	enqueued chan struct{}
 	dequeued chan struct{}
@@ -163,6 +164,10 @@ func (c *Conn) GetQueuedBytes() int {
 	defer c.mutex.Unlock()
 	return c.queuedBytes
 }
+
+// GetBacklogDuration returns the time for which the writer has sent without emptying the queue. It stays near
+// 0 for frames that wait only for a processor, because the writer then empties the queue as soon as it runs.
+func (c *Conn) GetBacklogDuration() time.Duration { return time.Duration(c.backlogDuration.Load()) }
 
 // IsCongested reports whether the connection has recently overflowed a queue of its path.
 func (c *Conn) IsCongested() bool { return c.isCongested.Load() }

@@ -30,6 +30,8 @@ type chunkWriter struct {
 	// chargedBytes is the part of Conn.queuedBytes that stands for unsent.
 	chargedBytes int
 	flight       flightLimit
+	// backlogStart is zero unless every chunk since then has left bytes in the queue.
+	backlogStart time.Time
 	// The backing arrays of these slices are reused.
 	frames   []frameBuffer
 	segments [][]byte
@@ -165,8 +167,23 @@ func (w *chunkWriter) releaseQueuedBytes() {
 	w.chargedBytes -= releasedBytes
 	w.conn.mutex.Lock()
 	w.conn.queuedBytes -= releasedBytes
+	isEmpty := w.conn.queuedBytes == 0
 	w.conn.mutex.Unlock()
 	wait.SendSignal(w.conn.dequeued)
+	w.measureBacklog(isEmpty)
+}
+
+// measureBacklog runs after each chunk.
+func (w *chunkWriter) measureBacklog(isEmpty bool) {
+	switch {
+	case isEmpty:
+		w.backlogStart = time.Time{}
+		w.conn.backlogDuration.Store(0)
+	case w.backlogStart.IsZero():
+		w.backlogStart = time.Now()
+	default:
+		w.conn.backlogDuration.Store(int64(time.Since(w.backlogStart)))
+	}
 }
 
 // sendProbes writes a probe to each idle stripe whose payload is unacknowledged,
