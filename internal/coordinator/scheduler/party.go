@@ -59,8 +59,8 @@ type party struct {
 	// so that a party that returns from a penalty can delay only a few tasks.
 	credit        int
 	lastSessionID uint64
-	// lag is the age of a job at its result.
-	lag                 health.Estimator
+	// lag is the age of a job at its result, and jitter the distance of such an age from the mean.
+	lag, jitter         health.Estimator
 	ejection, exclusion health.Ejection
 }
 
@@ -78,7 +78,7 @@ func (p *party) findDeepestPool(nonceCount int) (deepest *nonceRange) {
 func (s *Scheduler) getParty(id protocol.PartyID) *party { return &s.parties[id-1] }
 
 // SetAvailable names the parties that are connected, caught up and responsive.
-// The sessions that wait for any other are hedged at once, but keep running.
+// The sessions that wait for any other are hedged, but keep running.
 func (s *Scheduler) SetAvailable(parties protocol.PartySet) {
 	if parties != s.available {
 		s.available, s.inspectedAt = parties, time.Time{}
@@ -163,14 +163,17 @@ type assessment struct {
 func (s *Scheduler) inspectParties(now time.Time) {
 	oldestAges := s.findOldestAges(now)
 	usable := s.removePenalized(now, s.available, func(p *party) *health.Ejection { return &p.exclusion })
-	var lags [protocol.PartyCount]time.Duration
+	var lags, jitters [protocol.PartyCount]time.Duration
 	for i := range lags {
-		lags[i] = health.InfiniteLatency
+		lags[i], jitters[i] = health.InfiniteLatency, s.parties[i].jitter.GetMean()
 		if usable.Contains(protocol.PartyID(i + 1)) {
 			lags[i] = max(s.parties[i].lag.GetMean(), oldestAges[i])
 		}
 	}
 	slack := minSlack + health.SelectQuorumLatency(lags)*3/2
+	if health.SelectQuorumLatency(jitters) > maxIdleJitter {
+		s.scatteredAt = now
+	}
 	absent := protocol.AllParties &^ usable
 	failing := absent
 	for _, id := range usable.ListMembers() {

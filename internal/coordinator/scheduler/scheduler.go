@@ -107,6 +107,11 @@ type Scheduler struct {
 	guardBudget  int
 	load         Load
 	faults       []Fault
+	// demandRate is the decaying mean of the first sessions' nonces a second, as of demandedAt.
+	demandRate float64
+	demandedAt time.Time
+	// scatteredAt is the latest time at which the quorum's jitter exceeded maxIdleJitter.
+	scatteredAt time.Time
 
 	available protocol.PartySet
 	// inspectedAt is when assessment was made.
@@ -147,7 +152,9 @@ func (s *Scheduler) HandleResult(now time.Time, id protocol.PartyID, sessionID u
 	if age := session.getAge(now); age > 0 && !isRefusal {
 		// The results that queue up during a pause must not raise the estimate.
 		if age <= s.assessment.slack {
-			s.getParty(id).lag.AddSample(age)
+			p := s.getParty(id)
+			p.lag.AddSample(age)
+			p.jitter.AddSample((age - p.lag.GetMean()).Abs())
 		}
 		if state, _ := s.GetHealth(now, id); state == Healthy {
 			s.getParty(id).credit += session.Task.getCost()

@@ -315,3 +315,59 @@ func TestEmptyBudgetDelaysAHedgeOnlyUntilItIsOverdue(t *testing.T) {
 		m.requireCompletion(overdueSlackFactor*slack + inspectionInterval + 2*oneWayDelay)
 	}
 }
+
+// runStarvedLoad makes each party in turn slow and silent for 60 ms, as a shortage of processors does.
+func (m *model) runStarvedLoad(duration time.Duration) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for range duration / (60 * time.Millisecond) {
+		for id := range m.behaviors {
+			m.behaviors[id].delay = time.Duration(20+random.IntN(40)) * time.Millisecond
+		}
+		starved := protocol.PartyID(1 + random.IntN(protocol.PartyCount))
+		m.behaviors[starved].delay = 90 * time.Millisecond
+		m.SetAvailable(protocol.AllParties.Without(starved))
+		m.runLoad(60 * time.Millisecond)
+	}
+	m.SetAvailable(protocol.AllParties)
+}
+
+func TestScatteredLagsStopTheHedgesOnlyAtAHeavyLoad(t *testing.T) {
+	for taskSize, isHeavy := range map[int]bool{120: false, 600: true} {
+		m := newModel(t)
+		m.taskSize = taskSize
+		m.runStarvedLoad(4 * time.Second)
+		clear(m.sessionCounts)
+		m.runStarvedLoad(6 * time.Second)
+		if hedgeShare := float64(m.sessionCounts[CauseHedge]) / float64(m.sessionCounts[CauseFirst]); isHeavy && hedgeShare > 0.05 || !isHeavy && hedgeShare < 0.3 {
+			t.Errorf("tasks of %d nonces got sessions %v, expected at most 5%% hedges at a heavy load, and at least 30%% otherwise", taskSize, m.sessionCounts)
+		}
+	}
+}
+
+func TestTwoErraticPartiesCannotStopTheHedgesOfAHeavyLoad(t *testing.T) {
+	m, random := newModel(t), rand.New(rand.NewPCG(1, 0))
+	m.taskSize = 600
+	for range 300 {
+		m.behaviors[1].delay, m.behaviors[2].delay = time.Duration(random.IntN(20))*time.Millisecond, time.Duration(random.IntN(20))*time.Millisecond
+		m.runLoad(20 * time.Millisecond)
+	}
+	m.behaviors[1].delay, m.behaviors[2].delay = never, never
+	m.SetAvailable(protocol.AllParties.Without(1).Without(2))
+	m.runLoad(time.Second)
+	const slack = minSlack + 3*oneWayDelay/2
+	m.requireCompletion(slack + 2*oneWayDelay)
+	if m.lacksCapacity() {
+		t.Errorf("the quorum's jitter exceeded %s at %s, expected two parties to have no effect", maxIdleJitter, m.scatteredAt)
+	}
+}
+
+func TestBacklogDelaysTheReplacementOfASilentPartyOnlyUntilItIsLate(t *testing.T) {
+	m := newModel(t)
+	m.runLoad(300 * time.Millisecond)
+	m.SetLoad(Load{IsBacklogged: true})
+	m.behaviors[1].delay, m.behaviors[2].delay = never, never
+	m.SetAvailable(protocol.AllParties.Without(1).Without(2))
+	m.runLoad(time.Second)
+	const slack = minSlack + 3*oneWayDelay
+	m.requireCompletion(slack + inspectionInterval + 2*oneWayDelay)
+}

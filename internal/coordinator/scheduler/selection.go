@@ -11,40 +11,13 @@ import (
 const (
 	// sessionOverhead is the fixed cost of a session, in nonces.
 	sessionOverhead = 8
-	// Hedges may take hedgeRate nonces a second. On a saturated machine some party is
-	// always late, and more would take the capacity that it lacks. The rate is fixed so
-	// that it never delays a hedge at the load for which latency is promised.
-	hedgeRate  = 12000
-	hedgeBurst = 8192
 	// The first session of a task adds 1/guardShare of its cost to the guard budget,
 	// which pays for the sessions that guard against a second faulty party.
 	guardShare     = 8
 	maxGuardBudget = 4096
-	// overdueSlackFactor times the slack is the age at which a session is replaced
-	// beyond hedgeRate. It bounds the delay from a party that trickles results.
-	overdueSlackFactor = 3
 )
 
 func (t *Task) getCost() int { return t.NonceCount + sessionOverhead }
-
-// Load decides how many hedges the parties can afford.
-type Load struct {
-	// IsBacklogged means that work waits for the parties' capacity. A hedge then only
-	// delays that work, so just the sessions that need replacement get one.
-	IsBacklogged bool
-	// OthersRatio is the work of all other coordinators divided by this one's. They
-	// share hedgeRate in that proportion.
-	OthersRatio float64
-}
-
-// SetLoad replaces the zero Load of a new scheduler.
-func (s *Scheduler) SetLoad(load Load) { s.load = load }
-
-// chargeHedge reports whether hedgeRate allows a hedge of task.
-func (s *Scheduler) chargeHedge(now time.Time, task *Task) bool {
-	cost := min(float64(task.getCost())*(1+s.load.OthersRatio), hedgeBurst)
-	return !s.load.IsBacklogged && s.hedgeLimiter.AllowN(now, int(cost))
-}
 
 // startSessions starts one session for task, if enough parties can take it. After
 // one fault it starts enough for one of them to avoid any second faulty party.
@@ -56,6 +29,7 @@ func (s *Scheduler) startSessions(now time.Time, task *Task, depleted *protocol.
 	cause := CauseRetry
 	if !task.isStarted {
 		cause, task.isStarted = CauseFirst, true
+		s.recordDemand(now, task.NonceCount)
 		s.guardBudget = min(s.guardBudget+task.getCost()/guardShare, maxGuardBudget)
 	} else if len(task.sessions) > 0 {
 		cause = CauseHedge
@@ -67,7 +41,7 @@ func (s *Scheduler) startSessions(now time.Time, task *Task, depleted *protocol.
 	common := s.selectSigners(candidates, task.Threshold, 0)
 	started = append(started, s.startSession(task, common, cause))
 	// A task that is not due has time for a second hedge.
-	if cause == CauseFirst || task.dueAt.IsZero() || s.load.IsBacklogged || (s.assessment.usable&^task.failedParties).Count() <= protocol.Quorum {
+	if cause == CauseFirst || task.dueAt.IsZero() || s.lacksCapacity() || (s.assessment.usable&^task.failedParties).Count() <= protocol.Quorum {
 		return started
 	}
 	for s.guardBudget >= task.getCost() {
@@ -83,17 +57,6 @@ func (s *Scheduler) startSessions(now time.Time, task *Task, depleted *protocol.
 		started, common = append(started, s.startSession(task, signers, cause)), common&signers
 	}
 	return started
-}
-
-// needsReplacement reports whether each session of task is overdue, or waits for a party that
-// is silent, disconnected or excluded.
-func (s *Scheduler) needsReplacement(now time.Time, task *Task) bool {
-	for _, session := range task.sessions {
-		if session.pendingSigners&s.assessment.absent == 0 && session.getAge(now) <= overdueSlackFactor*s.assessment.slack {
-			return false
-		}
-	}
-	return true
 }
 
 // listCandidates returns the parties that can take a session of task. A task without
