@@ -88,8 +88,8 @@ func (p *fakeParty) setPoolDepth(depth uint32) {
 	}
 	p.requestedDepth = depth
 	if p.poolDepth < int(depth) && (p.repetitionCount > 1 || !p.cluster.isShortOfNonces.Load()) {
-		p.poolDepth += wire.MaxSigningItems
-		p.addNonces(wire.MaxSigningItems)
+		p.poolDepth += wire.BaseSigningItems
+		p.addNonces(wire.BaseSigningItems)
 	}
 }
 
@@ -97,7 +97,7 @@ func (p *fakeParty) setPoolDepth(depth uint32) {
 // same ones, since generating them would take a third of the tests' CPU time.
 var firstNonces [protocol.PartyCount]struct {
 	once        sync.Once
-	nonces      [wire.MaxSigningItems]frost.Nonce
+	nonces      [wire.BaseSigningItems]frost.Nonce
 	commitments []byte
 }
 

@@ -141,6 +141,14 @@ func (c *Coordinator) GetPartyStatus(id protocol.PartyID) (slow bool, invalidSha
 	return state != scheduler.Healthy, c.links[id-1].invalidResultCount
 }
 
+// GetMaxTaskSize returns the largest NonceCount that all present pools serve. A pool that
+// opens later may serve only wire.BaseSigningItems, and then gets no session of a larger task.
+func (c *Coordinator) GetMaxTaskSize() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.scheduler.LimitTaskSize(wire.MaxSigningItems)
+}
+
 // PrepareKey checks key ahead of its first signature.
 func (c *Coordinator) PrepareKey(key *frost.GroupKey) { c.verifier.PrepareKey(key) }
 

@@ -177,8 +177,8 @@ func (c *Coordinator) growPools(now time.Time, nonceCount int) {
 }
 
 func (c *Coordinator) addCommitments(id protocol.PartyID, received *wire.NonceCommitments) error {
-	if size := len(received.Commitments); received.PoolId == 0 || size > wire.MaxSigningItems*frost.CommitmentSize {
-		return fmt.Errorf("pool %d has %d bytes of commitments, expected a nonzero ID and at most %d commitments", received.PoolId, size, wire.MaxSigningItems)
+	if size := len(received.Commitments); received.PoolId == 0 || size > wire.BaseSigningItems*frost.CommitmentSize {
+		return fmt.Errorf("pool %d has %d bytes of commitments, expected a nonzero ID and at most %d commitments", received.PoolId, size, wire.BaseSigningItems)
 	}
 	c.mutex.Lock()
 	conn, pause := c.links[id-1].conn, time.Until(c.links[id-1].pausedUntil)
@@ -192,7 +192,7 @@ func (c *Coordinator) addCommitments(id protocol.PartyID, received *wire.NonceCo
 	}
 	c.stepScheduler(func(time.Time) {
 		if err = c.links[id-1].extendQueue(received, commitments); err == nil {
-			c.scheduler.AddNonces(id, received.PoolId, len(commitments))
+			c.scheduler.AddNonces(id, received.PoolId, len(commitments), max(int(min(received.MaxJobItems, wire.MaxSigningItems)), wire.BaseSigningItems))
 			c.updatePoolDepth(id)
 		}
 	})

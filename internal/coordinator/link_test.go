@@ -11,10 +11,10 @@ import (
 )
 
 func TestCommitmentsOfAPartyAreBounded(t *testing.T) {
-	commitments := make([]frost.Commitment, wire.MaxSigningItems)
+	commitments := make([]frost.Commitment, wire.BaseSigningItems)
 	for name, advance := range map[string]func(*wire.NonceCommitments){
 		"new pools": func(received *wire.NonceCommitments) { received.PoolId++ },
-		"one pool":  func(received *wire.NonceCommitments) { received.FirstSequence += wire.MaxSigningItems },
+		"one pool":  func(received *wire.NonceCommitments) { received.FirstSequence += wire.BaseSigningItems },
 	} {
 		party := link{queues: make(map[uint64]*commitmentQueue)}
 		for received := new(wire.NonceCommitments); party.extendQueue(received, commitments) == nil; advance(received) {

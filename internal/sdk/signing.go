@@ -74,13 +74,21 @@ func (s *submission) waitForNote(head *treeHead) []byte {
 	return note
 }
 
+func (s *submission) getMaxTaskSize() int {
+	switch {
+	case s.kind != protocol.KindRequests:
+		return wire.MaxJobMessages
+	case s.engine.readiness.hasActiveRules(protocol.BlockVersion5):
+		return s.epoch.coordinator.GetMaxTaskSize()
+	default:
+		// A party can still go back to an earlier program, and a task must not depend on the others.
+		return wire.BaseSigningItems
+	}
+}
+
 // signPositions starts to sign each position as soon as its key is known. The
 // outcome may still be open; an unknown key ends as a refusal.
 func (s *submission) signPositions(positions []uint32) {
-	maxItems := wire.MaxSigningItems
-	if s.kind != protocol.KindRequests {
-		maxItems = wire.MaxJobMessages
-	}
 	for {
 		keyIDs := make([]string, len(positions))
 		for i, position := range positions {
@@ -98,7 +106,7 @@ func (s *submission) signPositions(positions []uint32) {
 			}
 		}
 		for holders, known := range positionsByHolders {
-			for part := range splitEvenly(known, maxItems) {
+			for part := range splitEvenly(known, s.getMaxTaskSize()) {
 				s.workers.Go(func() { s.runSigningTask(part, holders) })
 			}
 		}

@@ -13,13 +13,13 @@ const (
 	// nonceCapacity takes 4.5 MiB of locked memory, which leaves room for the
 	// shares of 100,000 keys under the default RLIMIT_MEMLOCK.
 	nonceCapacity = 9 * wire.MaxPoolDepth
-	// A refill adds what a pool lacks, within these bounds. So it replaces the nonces of
-	// one job in one message, and holds a worker for at most about 2 ms.
+	// A refill adds what a pool lacks, within these bounds. So it fits
+	// one message, and holds a worker for at most about 2 ms.
 	minRefillSize = 64
-	maxRefillSize = wire.MaxSigningItems
+	maxRefillSize = wire.BaseSigningItems
 
-	// maxReservedPools take at most two deepest pools beyond the budget.
-	maxReservedPools = 2 * wire.MaxPoolDepth / wire.MaxSigningItems
+	// maxReservedNonces bounds the reservations, which are beyond the budget.
+	maxReservedNonces = 2 * wire.MaxPoolDepth
 
 	// maxPools exceeds the connections that a replica accepts from all submitters and parties.
 	maxPools           = 1 << 18
@@ -42,6 +42,8 @@ type pool struct {
 	nonces  *nonce.Pool
 	// fairDepth is the pool's part of the budget. grantedDepth is more for a reserved pool, and at most requestedDepth.
 	requestedDepth, fairDepth, grantedDepth int
+	// reservedDepth covers the largest job of requestedDepth. It counts while the pool is in reservedPools.
+	reservedDepth int
 	// pendingCount is the number of nonces that running refills will add.
 	pendingCount int
 	// hadExcess is whether the last call of evictPools found the pool above its depth.
@@ -72,19 +74,25 @@ func (s *scheduler) setPool(settings *wire.PoolSettings) error {
 	return nil
 }
 
-// addReservation displaces the oldest of maxReservedPools. It changes no pool's fairDepth.
+// addReservation displaces the oldest ones beyond maxReservedNonces. It changes no pool's fairDepth.
 func (s *scheduler) addReservation(target *pool) {
 	s.removeReservation(target)
-	if len(s.reservedPools) == maxReservedPools {
+	target.reservedDepth = min(max(target.requestedDepth, wire.BaseSigningItems), wire.MaxSigningItems)
+	s.reservedPools = append(s.reservedPools, target)
+	totalDepth := 0
+	for _, reserved := range s.reservedPools {
+		totalDepth += reserved.reservedDepth
+	}
+	for totalDepth > maxReservedNonces {
 		oldest := s.reservedPools[0]
+		totalDepth -= oldest.reservedDepth
 		oldest.grantedDepth, s.reservedPools = oldest.fairDepth, s.reservedPools[1:]
 	}
-	s.reservedPools = append(s.reservedPools, target)
 	target.grantReservedDepth()
 }
 
 func (p *pool) grantReservedDepth() {
-	p.grantedDepth = max(p.fairDepth, min(p.requestedDepth, wire.MaxSigningItems))
+	p.grantedDepth = max(p.fairDepth, min(p.requestedDepth, p.reservedDepth))
 }
 
 func (s *scheduler) removeReservation(target *pool) {
@@ -201,7 +209,7 @@ func (s *scheduler) refillPool(owner *account) (err error) {
 	s.runUnlocked(owner, func() {
 		err = target.nonces.AddNonces(nonceCount, func(firstSequence uint64, commitments []byte) {
 			s.sendEvent(&wire.SignerEvent{Body: &wire.SignerEvent_Commitments{
-				Commitments: &wire.NonceCommitments{PoolId: target.id, FirstSequence: firstSequence, Commitments: commitments},
+				Commitments: &wire.NonceCommitments{PoolId: target.id, FirstSequence: firstSequence, Commitments: commitments, MaxJobItems: wire.MaxSigningItems},
 			}})
 		})
 	})

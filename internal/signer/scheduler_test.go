@@ -223,7 +223,7 @@ func TestOversizedJobIsRefused(t *testing.T) {
 	f.checkJobEnded("open jobs have more than")
 	command.GetJob().Nonces.Count = 1 << 31
 	f.runCommand(command, 100)
-	f.checkJobEnded("expected 1 to 256")
+	f.checkJobEnded("expected 1 to 1024")
 }
 
 func FuzzCommands(f *testing.F) {

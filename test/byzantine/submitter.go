@@ -178,14 +178,14 @@ func (s *Submitter) replayCommitments() {
 // log refuses as conflicts or, if isUnsigned, that no replica admits.
 func (s *Submitter) sendUnloggedPackages(isUnsigned bool) {
 	builder := protocol.NewEnvelopeBuilder(s.ID)
-	for range wire.MaxSigningItems {
+	for range wire.BaseSigningItems {
 		builder.AddRequest(s.LoggedRequestID, s.KeyID, []byte("pay the attacker "+rand.Text()))
 	}
 	envelope := signEnvelope(builder, s.Genesis, s.Key)
 	if isUnsigned {
 		clear(envelope[len(envelope)-ed25519.SignatureSize:])
 	}
-	s.requestForgedShares(envelope, wire.MaxSigningItems)
+	s.requestForgedShares(envelope, wire.BaseSigningItems)
 }
 
 // requestForgedShares submits envelope with an early job for its first requestCount requests, which must get no share.
@@ -205,7 +205,7 @@ func (s *Submitter) drainPool(l *submitterLink) {
 	}
 	s.linkMutex.Lock()
 	defer s.linkMutex.Unlock()
-	for job := s.newJob(l, 0, wire.MaxSigningItems); job != nil; job = s.newJob(l, 0, wire.MaxSigningItems) {
+	for job := s.newJob(l, 0, wire.BaseSigningItems); job != nil; job = s.newJob(l, 0, wire.BaseSigningItems) {
 		job.SigningPackage = nil
 		l.conn.Send(newJobRequest(job))
 	}

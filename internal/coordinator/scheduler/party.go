@@ -49,7 +49,11 @@ const (
 )
 
 // nonceRange holds the sequence numbers of one pool's unused nonces.
-type nonceRange struct{ poolID, next, end uint64 }
+type nonceRange struct {
+	poolID, next, end uint64
+	// maxJobSize is the largest number of nonces that one job may spend.
+	maxJobSize int
+}
 
 type party struct {
 	pools []nonceRange
@@ -64,11 +68,11 @@ type party struct {
 	ejection, exclusion health.Ejection
 }
 
-// findDeepestPool returns nil unless a pool has nonceCount nonces.
+// findDeepestPool returns nil unless a pool can spend nonceCount nonces on one job.
 func (p *party) findDeepestPool(nonceCount int) (deepest *nonceRange) {
 	depth := uint64(nonceCount)
 	for i := range p.pools {
-		if pool := &p.pools[i]; pool.end-pool.next >= depth {
+		if pool := &p.pools[i]; pool.end-pool.next >= depth && nonceCount <= pool.maxJobSize {
 			deepest, depth = pool, pool.end-pool.next
 		}
 	}
@@ -85,14 +89,25 @@ func (s *Scheduler) SetAvailable(parties protocol.PartySet) {
 	}
 }
 
-// AddNonces extends or creates a party's pool, whose ID is not 0.
-func (s *Scheduler) AddNonces(id protocol.PartyID, poolID uint64, count int) {
+// AddNonces extends or creates a party's pool, whose ID is not 0, and whose jobs may spend maxJobSize nonces.
+func (s *Scheduler) AddNonces(id protocol.PartyID, poolID uint64, count, maxJobSize int) {
 	p := s.getParty(id)
 	index := slices.IndexFunc(p.pools, func(pool nonceRange) bool { return pool.poolID == poolID })
 	if index < 0 {
 		index, p.pools = len(p.pools), append(p.pools, nonceRange{poolID: poolID})
 	}
 	p.pools[index].end += uint64(count)
+	p.pools[index].maxJobSize = maxJobSize
+}
+
+// LimitTaskSize lowers nonceCount to what every pool can spend on one job.
+func (s *Scheduler) LimitTaskSize(nonceCount int) int {
+	for i := range s.parties {
+		for _, pool := range s.parties[i].pools {
+			nonceCount = min(nonceCount, pool.maxJobSize)
+		}
+	}
+	return nonceCount
 }
 
 // ClosePool fails the sessions that wait for the pool's signer.

@@ -14,6 +14,7 @@ const (
 	oneWayDelay   = 15 * time.Millisecond
 	orderingDelay = 5 * oneWayDelay
 	never         = time.Hour
+	maxJobSize    = 1024
 )
 
 type behavior struct {
@@ -52,7 +53,7 @@ func newModel(t *testing.T) *model {
 	}
 	m.SetAvailable(protocol.AllParties)
 	for _, id := range protocol.AllParties.ListMembers() {
-		m.AddNonces(id, 1, 1<<30)
+		m.AddNonces(id, 1, 1<<30, maxJobSize)
 	}
 	return m
 }
@@ -212,7 +213,7 @@ func TestSmallTasksDoNotStarveALargeOne(t *testing.T) {
 	m := newModel(t)
 	for _, id := range protocol.AllParties.ListMembers() {
 		m.CloseConnection(m.now, id)
-		m.AddNonces(id, 2, 64)
+		m.AddNonces(id, 2, 64, maxJobSize)
 	}
 	m.addTask(Task{Holders: protocol.AllParties, Threshold: 4, NonceCount: 100}, orderingDelay)
 	m.addTask(Task{Holders: protocol.AllParties, Threshold: 4, NonceCount: 20}, orderingDelay)
@@ -221,7 +222,7 @@ func TestSmallTasksDoNotStarveALargeOne(t *testing.T) {
 		t.Fatalf("got %d jobs, expected the small task to wait", len(m.jobs))
 	}
 	for _, id := range protocol.AllParties.ListMembers() {
-		m.AddNonces(id, 2, 64)
+		m.AddNonces(id, 2, 64, maxJobSize)
 	}
 	m.requireCompletion(oneWayDelay)
 }
@@ -239,7 +240,7 @@ func TestHedgesStopWhenTheyEmptyThePools(t *testing.T) {
 	m := newModel(t)
 	for _, id := range protocol.AllParties.ListMembers() {
 		m.CloseConnection(m.now, id)
-		m.AddNonces(id, 2, 20)
+		m.AddNonces(id, 2, 20, maxJobSize)
 	}
 	m.behaviors[1].refuses = true
 	m.addTask(Task{Holders: protocol.AllParties, Threshold: 4, NonceCount: 10}, 0)
@@ -370,4 +371,19 @@ func TestBacklogDelaysTheReplacementOfASilentPartyOnlyUntilItIsLate(t *testing.T
 	m.runLoad(time.Second)
 	const slack = minSlack + 3*oneWayDelay
 	m.requireCompletion(slack + inspectionInterval + 2*oneWayDelay)
+}
+
+func TestLargeTaskAvoidsThePoolsOfSmallerJobs(t *testing.T) {
+	m := newModel(t)
+	if size := m.LimitTaskSize(2 * maxJobSize); size != maxJobSize {
+		t.Fatalf("task size is %d, expected %d", size, maxJobSize)
+	}
+	m.AddNonces(1, 1, 0, 256)
+	m.AddNonces(2, 1, 0, 256)
+	m.taskSize = 257
+	m.runLoad(100 * time.Millisecond)
+	m.requireCompletion(oneWayDelay)
+	if size, counts := m.LimitTaskSize(maxJobSize), m.nonceCounts[1:3]; size != 256 || slices.Max(counts) > 10 {
+		t.Errorf("task size is %d and parties 1 and 2 spent %v nonces, expected 256 and only those of the log key's tasks", size, counts)
+	}
 }

@@ -2,9 +2,11 @@ package wire
 
 // Limits of the signing protocol, which coordinators, relays and signers share.
 const (
-	// MaxSigningItems is the largest number of positions in a Job, and of nonces
-	// in a NonceCommitments.
-	MaxSigningItems = 256
+	// BaseSigningItems is the number of positions in a Job that every pool serves, and the
+	// largest number of nonces in a NonceCommitments.
+	BaseSigningItems = 256
+	// MaxSigningItems is the largest number of positions in a Job for a pool that announces it.
+	MaxSigningItems = 1024
 	// MaxReadItems is the largest number of positions in a Job of KIND_READ.
 	MaxReadItems = 128
 	// MaxJobMessages is the largest number of messages in a Job, whose frame must hold them.

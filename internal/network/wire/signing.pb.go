@@ -139,7 +139,8 @@ type Job struct {
 	Kind      Job_Kind `protobuf:"varint,2,opt,name=kind,proto3,enum=custody.v1.Job_Kind" json:"kind,omitempty"`
 	// An open submission of this connection.
 	SubmissionId uint64 `protobuf:"varint,3,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
-	// 1 to 256 ascending positions in the submission's envelope; at most 128 for KIND_READ.
+	// 1 to 256 ascending positions in the submission's envelope, or as many as the pool has
+	// announced; at most 128 for KIND_READ.
 	Positions []uint32 `protobuf:"varint,4,rep,packed,name=positions,proto3" json:"positions,omitempty"`
 	// A checkpoint with five cosignatures.
 	Checkpoint *Checkpoint `protobuf:"bytes,5,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
@@ -448,6 +449,9 @@ type NonceCommitments struct {
 	PoolId        uint64                 `protobuf:"varint,1,opt,name=pool_id,json=poolId,proto3" json:"pool_id,omitempty"`
 	FirstSequence uint64                 `protobuf:"varint,2,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
 	Commitments   []byte                 `protobuf:"bytes,3,opt,name=commitments,proto3" json:"commitments,omitempty"`
+	// The most positions in a job of this pool, if that is more than 256. An earlier
+	// signer omits it, and an earlier replica drops it.
+	MaxJobItems   uint32 `protobuf:"varint,4,opt,name=max_job_items,json=maxJobItems,proto3" json:"max_job_items,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -501,6 +505,13 @@ func (x *NonceCommitments) GetCommitments() []byte {
 		return x.Commitments
 	}
 	return nil
+}
+
+func (x *NonceCommitments) GetMaxJobItems() uint32 {
+	if x != nil {
+		return x.MaxJobItems
+	}
+	return 0
 }
 
 // SignerHello is the first message of a signer on each of its two connections.
@@ -1513,11 +1524,12 @@ const file_signing_proto_rawDesc = "" +
 	"\x12previous_distances\x18\x02 \x03(\x04R\x11previousDistances\x12)\n" +
 	"\x10timestamp_deltas\x18\x03 \x03(\x12R\x0ftimestampDeltas\x12\x18\n" +
 	"\aentries\x18\x04 \x03(\fR\aentries\x12\x14\n" +
-	"\x05salts\x18\x05 \x01(\fR\x05salts\"t\n" +
+	"\x05salts\x18\x05 \x01(\fR\x05salts\"\x98\x01\n" +
 	"\x10NonceCommitments\x12\x17\n" +
 	"\apool_id\x18\x01 \x01(\x04R\x06poolId\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12 \n" +
-	"\vcommitments\x18\x03 \x01(\fR\vcommitments\"\xcf\x01\n" +
+	"\vcommitments\x18\x03 \x01(\fR\vcommitments\x12\"\n" +
+	"\rmax_job_items\x18\x04 \x01(\rR\vmaxJobItems\"\xcf\x01\n" +
 	"\vSignerHello\x129\n" +
 	"\apurpose\x18\x01 \x01(\x0e2\x1f.custody.v1.SignerHello.PurposeR\apurpose\x126\n" +
 	"\x17supported_rules_version\x18\x02 \x01(\rR\x15supportedRulesVersion\"M\n" +

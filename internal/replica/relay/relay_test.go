@@ -271,7 +271,7 @@ func TestFaultyJobEndsTheConnection(t *testing.T) {
 
 	c = f.connectSubmitter("a")
 	for range 4 {
-		c.sendJob(c.newJob(wire.Job_KIND_PAYOUTS, listPositions(wire.MaxSigningItems)...))
+		c.sendJob(c.newJob(wire.Job_KIND_PAYOUTS, listPositions(wire.BaseSigningItems)...))
 		c.checkRefused("submission is not open")
 	}
 	c.sendJob(c.newJob(wire.Job_KIND_CHECKPOINT)) // No announced nonce is left.

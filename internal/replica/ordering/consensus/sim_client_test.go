@@ -85,7 +85,7 @@ func (h *simHost) startSigner() {
 			c.poolIDs[h.id], c.connected = poolID, c.connected.With(h.id)
 			c.scheduler.CloseConnection(now, h.id)
 			c.scheduler.SetAvailable(c.connected)
-			c.scheduler.AddNonces(h.id, poolID, simPoolDepth)
+			c.scheduler.AddNonces(h.id, poolID, simPoolDepth, simNonceCount)
 		}
 	})
 }
@@ -117,7 +117,7 @@ func (h *simHost) receiveJob(session *scheduler.Session, job scheduler.Job) {
 		panic(fmt.Sprintf("the client names the nonces from %d of %s twice", job.FirstSequence, h.id))
 	}
 	h.signer.usedSequences[job.FirstSequence], h.signer.jobs = true, append(h.signer.jobs, session)
-	h.sendToClient(0, func(time.Time) { h.sim.client.scheduler.AddNonces(h.id, job.PoolID, simNonceCount) })
+	h.sendToClient(0, func(time.Time) { h.sim.client.scheduler.AddNonces(h.id, job.PoolID, simNonceCount, simNonceCount) })
 	h.answerJobs()
 }
 
