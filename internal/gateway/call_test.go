@@ -269,7 +269,7 @@ func TestUploadDoesNotCountAgainstTheTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const permitWait, uploadDuration = 900 * time.Millisecond, 12 * time.Second
 		limiter := admission.NewLimiter()
-		time.AfterFunc(permitWait, func() { limiter.RecordSuccess(1) })
+		time.AfterFunc(permitWait, func() { limiter.RecordSuccess(1, 0) })
 		body, upload := io.Pipe()
 		time.AfterFunc(uploadDuration, func() {
 			_, _ = io.WriteString(upload, validRequest)
@@ -303,7 +303,7 @@ func TestBatchIsRefusedWhileTheLastOneLacksItsPermits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const requestCount = 100
 		limiter, handler := admission.NewLimiter(), NewHandler(echoSigner{}, testToken, nil)
-		limiter.RecordSuccess(10)
+		limiter.RecordSuccess(10, 0)
 		for index, expected := range []int{http.StatusOK, http.StatusTooManyRequests} {
 			body := `{"requests":[` + strings.Repeat(validRequest+",", requestCount-1) + validRequest + `]}`
 			request := httptest.NewRequestWithContext(context.WithValue(t.Context(), limiterKey{}, limiter), http.MethodPost, "/v1/sign-batch", strings.NewReader(body))

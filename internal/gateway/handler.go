@@ -178,7 +178,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if limiter := findLimiter(r); limiter != nil && r.Context().Err() != nil {
 		limiter.RecordAbandonment(time.Since(startedAt))
 	} else if limiter != nil && code == codeOK {
-		limiter.RecordSuccess(c.requestCount)
+		limiter.RecordSuccess(c.requestCount, time.Since(c.admittedAt))
 	}
 	h.callSeconds.WithLabelValues(matched.name, code).Observe(time.Since(startedAt).Seconds())
 	if c.signer != nil {

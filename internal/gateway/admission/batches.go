@@ -6,8 +6,12 @@ import (
 	"time"
 )
 
-// requestsPerPermit requests of a batch take about as much CPU time as one single call.
-const requestsPerPermit = 2
+const (
+	// requestsPerPermit requests of a batch take about as much CPU time as one single call.
+	requestsPerPermit = 2
+	// A batch that is answered within quickBatchDuration has met no long queue for the gateway's processors.
+	quickBatchDuration = OverloadWait
+)
 
 // AdmitBatch reports whether a call with requestCount requests may start within the wait limit,
 // of which it has used waited for its first permit. It returns the whole wait.
@@ -31,16 +35,27 @@ func (l *Limiter) AdmitBatch(ctx context.Context, requestCount int, waited time.
 	return time.Since(startedAt), true
 }
 
+// countBonusPermits lets the number of running batches grow by a quarter while they are quick and a later one lacks permits.
+// A gateway that shares its core wakes up to a long run queue at any load, and so gets few permits for spare CPU.
+func (l *Limiter) countBonusPermits(requestCount int, latency time.Duration) int {
+	if latency > quickBatchDuration || !l.hasBatchDebt.Load() {
+		return 0
+	}
+	return requestCount / requestsPerPermit / 2
+}
+
 // collectBatchDebts takes the permits of each admitted batch, until ctx ends.
 func (l *Limiter) collectBatchDebts(ctx context.Context) {
 	for {
 		select {
 		case debt := <-l.batchDebts:
+			l.hasBatchDebt.Store(true)
 			for debt > 0 && ctx.Err() == nil {
 				if l.takePermit() || l.awaitPermit(ctx) {
 					debt--
 				}
 			}
+			l.hasBatchDebt.Store(false)
 			l.batchTurn.Release(1)
 		case <-ctx.Done():
 			return

@@ -146,7 +146,7 @@ func TestOnlyNewStreamsWaitForPermits(t *testing.T) {
 		assert.RequireNoError(t, caller.WriteData(1, false, []byte("late")))
 		assert.RequireNoError(t, caller.WriteRSTStream(1, http2.ErrCodeCancel))
 		server.requireFrames("DATA 1 late", "RST_STREAM 1 CANCEL")
-		conn.options.Limiter.RecordSuccess(1)
+		conn.options.Limiter.RecordSuccess(1, 0)
 		server.requireFrames("HEADERS 3 POST /b", "DATA 3 body")
 	})
 }

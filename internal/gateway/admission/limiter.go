@@ -56,6 +56,8 @@ type Limiter struct {
 	// batchTurn is held from the start of a batch until its permits, whose number batchDebts carries, have been taken.
 	batchTurn  *semaphore.Weighted
 	batchDebts chan int
+	// hasBatchDebt is set while those permits are being taken.
+	hasBatchDebt atomic.Bool
 }
 
 // NewLimiter returns a Limiter whose IssuePermits must run while it has connections.
@@ -138,8 +140,9 @@ func (l *Limiter) RecordLatency(latency time.Duration) {
 	}
 }
 
-// RecordSuccess must be called for each call that was served, with the number of its requests.
-func (l *Limiter) RecordSuccess(requestCount int) {
+// RecordSuccess must be called for each call that was served, with the number of its requests and the time since its admission.
+func (l *Limiter) RecordSuccess(requestCount int, latency time.Duration) {
+	l.addPermits(l.countBonusPermits(requestCount, latency))
 	for range 1 + requestCount/requestsPerPermit {
 		if l.successCount.Add(1)%decayPeriod != 0 {
 			l.addPermits(1)

@@ -38,7 +38,7 @@ func TestOnlyShortTimeoutsPreventTheDrainWait(t *testing.T) {
 func TestSuccessesReplaceMostCalls(t *testing.T) {
 	limiter := NewLimiter()
 	for range 100 {
-		limiter.RecordSuccess(1)
+		limiter.RecordSuccess(1, 0)
 	}
 	if len(limiter.permits) != 75 {
 		t.Errorf("100 successes give %d permits, expected 75", len(limiter.permits))
