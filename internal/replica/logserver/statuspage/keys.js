@@ -22,29 +22,40 @@ export function renderKeyVerdict(id, access, isCurrent) {
 const describeBound = (bound) => (bound ? `at most ${bound}` : "any amount");
 const describeLimit = (limit) => `${describeBound(limit.max_amount)} in one payout, ${describeBound(limit.max_daily_total)} in any 24 hours`;
 
-function describeSubmitter({ revoked, request_id_prefix: prefix, limits, can_pay: canPay }) {
+const describeLimits = (limits) => limits.map((limit) => `${limit.currency}, ${describeLimit(limit)}`).join("; ");
+
+// An owner without limits needs no approval.
+function describeApprovers(limits, approvers) {
+  if (!approvers || limits.length === 0) return "";
+  return `With the approval of ${approvers.quorum} of its ${approvers.public_keys.length} approvers, also ${describeLimits(approvers.limits)}.`;
+}
+
+const renderExplanation = (...sentences) => createElement("p", "", sentences.filter(Boolean).join(" "));
+
+function describeSubmitter({ revoked, request_id_prefix: prefix, limits, approvers, can_pay: canPay }) {
   if (revoked) return "Revoked; all its new requests are refused.";
   return [
     canPay ? "" : "All its new payouts with this key are refused.",
-    limits.length > 0 ? `Only ${limits.map((limit) => `${limit.currency}, ${describeLimit(limit)}`).join("; ")}.` : "No limit of its own.",
+    limits.length > 0 ? `Only ${describeLimits(limits)}.` : "No limit of its own.",
+    describeApprovers(limits, approvers),
     prefix ? `Only request IDs that start with "${prefix}".` : "",
   ].filter(Boolean).join(" ");
 }
 
 const renderLimits = (limits) => createFieldList(Object.fromEntries(limits.map((limit) => [limit.currency, describeLimit(limit)])));
 
-export const renderNamespace = (name, { key_count: keyCount, max_keys: maxKeys, frozen, limits }) => [
+export const renderNamespace = (name, { key_count: keyCount, max_keys: maxKeys, frozen, limits, approvers }) => [
   createVerdict(frozen ? "warning" : "success", `This party reports the namespace ${name} as ${frozen ? "frozen" : "not frozen"}`,
     `It has ${formatNumber(keyCount)} of at most ${formatNumber(maxKeys)} keys. This answer is not verified. A key can have its own freeze and limits, so look it up too.`),
   createElement("h3", "", "Spending limits of each key"),
   renderLimits(limits),
-  createElement("p", "", limits.length > 0 ? "A key without its own limits signs only payouts in these currencies." : "The namespace sets no limit."),
+  renderExplanation(limits.length > 0 ? "A key without its own limits signs only payouts in these currencies." : "The namespace sets no limit.", describeApprovers(limits, approvers)),
 ];
 
-export const renderKeyAccess = ({ limits, submitters }) => [
+export const renderKeyAccess = ({ limits, approvers, submitters }) => [
   createElement("h3", "", "Spending limits"),
   renderLimits(limits),
-  createElement("p", "", limits.length > 0 ? "The key signs only payouts in these currencies." : "The key has no limit of its own."),
+  renderExplanation(limits.length > 0 ? "The key signs only payouts in these currencies." : "The key has no limit of its own.", describeApprovers(limits, approvers)),
   createElement("h3", "", "Submitters"),
   createFieldList(Object.fromEntries(submitters.map((submitter) => [submitter.submitter_id, describeSubmitter(submitter)]))),
   createElement("p", "", "A request needs a submitter that is granted the key, and must fit the limits of both. What remains of a daily total is not public."),
