@@ -64,6 +64,10 @@ func buildRequests(messages [][]byte) (requests []protocol.Request) {
 	return requests
 }
 
+func verifyAll(section []byte, requests []protocol.Request) *Evidence {
+	return VerifySection(testCluster, section, requests, func(PublicKey) bool { return true })
+}
+
 func listTestApprovers(count int) (approvers []PublicKey) {
 	for number := range count {
 		_, approver := getTestKey(number)
@@ -129,7 +133,7 @@ func TestAnySubsetOfAnyBatchesIsProven(t *testing.T) {
 		if len(section) > 0 && builder.FitsWithin(len(section)-1) || builder.signatureCount > len(approvals) {
 			t.Fatalf("section has %d bytes and %d signatures, expected at most %d and %d", len(section), builder.signatureCount, builder.sizeBound, len(approvals))
 		}
-		evidence := VerifySection(testCluster, section, buildRequests(messages))
+		evidence := verifyAll(section, buildRequests(messages))
 		for position, expected := range expectedCounts {
 			if count := evidence.CountApprovers(position, listTestApprovers(3), testTimeMS); count != expected {
 				t.Fatalf("request %d has %d approvers, expected %d", position, count, expected)
@@ -167,7 +171,7 @@ func TestDefectiveApprovalCountsForNothingAndHarmsNoOther(t *testing.T) {
 		"foreign key":     {signMessages(t, 9, testCluster, testExpiry, messages[3:]), "not one of the approvers"},
 		"other payouts":   {&Approval{testCluster, valid.signature, signMessages(t, 0, testCluster, testExpiry, messages[3:]).tree}, "invalid for this cluster"},
 	} {
-		evidence := VerifySection(testCluster, encodeSection(messages, valid, test.approval), buildRequests(messages))
+		evidence := verifyAll(encodeSection(messages, valid, test.approval), buildRequests(messages))
 		for position := range messages {
 			count, defect := evidence.CountApprovers(position, listTestApprovers(2), testTimeMS), evidence.FindDefect(position, listTestApprovers(2), testTimeMS)
 			if position < 3 && (count != 1 || defect != nil) || position >= 3 && (count != 0 || !strings.Contains(fmt.Sprint(defect), test.defect)) {
@@ -184,7 +188,7 @@ func TestOneApproverCountsOnce(t *testing.T) {
 	messages := buildMessages("payout", 4)
 	section := encodeSection(messages, signMessages(t, 0, testCluster, testExpiry, messages),
 		signMessages(t, 0, testCluster, testTime.Add(MaxLifetime), messages), signMessages(t, 0, testCluster, testTime, messages[:2]))
-	if count := VerifySection(testCluster, section, buildRequests(messages)).CountApprovers(0, listTestApprovers(2), testTimeMS); count != 1 {
+	if count := verifyAll(section, buildRequests(messages)).CountApprovers(0, listTestApprovers(2), testTimeMS); count != 1 {
 		t.Fatalf("three approvals of one approver count as %d, expected 1", count)
 	}
 }
@@ -197,7 +201,7 @@ func TestRequestCannotShareTheLeafOfAnotherMessage(t *testing.T) {
 	for changed := range messages {
 		forged := slices.Clone(messages)
 		forged[changed] = []byte("theft")
-		if count := VerifySection(testCluster, section, buildRequests(forged)).CountApprovers(changed, listTestApprovers(1), testTimeMS); count != 0 {
+		if count := verifyAll(section, buildRequests(forged)).CountApprovers(changed, listTestApprovers(1), testTimeMS); count != 0 {
 			t.Errorf("the changed request %d has %d approvers", changed, count)
 		}
 	}
@@ -217,7 +221,7 @@ func TestSectionBeyondItsLimitsHasNoApprovals(t *testing.T) {
 	}
 	repeated := bytes.Repeat(encodeSection(messages[:1], signMessages(t, 0, testCluster, testExpiry, messages[:1])), MaxPerRequest+1)
 	for _, section := range [][]byte{builder.Encode(), repeated, repeated[:50]} {
-		evidence := VerifySection(testCluster, section, buildRequests(messages))
+		evidence := verifyAll(section, buildRequests(messages))
 		if evidence.CountApprovers(0, listTestApprovers(1), testTimeMS) != 0 || evidence.FindDefect(0, nil, testTimeMS) == nil {
 			t.Errorf("a malformed section of %d bytes has an approval, or no defect", len(section))
 		}
@@ -268,7 +272,7 @@ func FuzzVerifySection(f *testing.F) {
 	f.Add(encodeSection(messages[5:], approval))
 	requests, approvers := buildRequests(messages[5:]), listTestApprovers(1)
 	f.Fuzz(func(t *testing.T, section []byte) {
-		evidence := VerifySection(testCluster, section, requests)
+		evidence := verifyAll(section, requests)
 		for position := range requests {
 			_ = evidence.FindDefect(position, approvers, testTimeMS)
 			if evidence.CountApprovers(position, approvers, testTimeMS) > 0 && !approval.CoversMessage(requests[position].GetMessage()) {
@@ -292,7 +296,7 @@ func BenchmarkVerifySection(b *testing.B) {
 		section, requests := builder.Encode(), buildRequests(messages)
 		b.Run(fmt.Sprint("payouts per approval=", batchSize), func(b *testing.B) {
 			for b.Loop() {
-				VerifySection(testCluster, section, requests)
+				verifyAll(section, requests)
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(requests)), "ns/payout")
 			b.ReportMetric(float64(len(section))/float64(len(requests)), "bytes/payout")

@@ -20,8 +20,8 @@ const MaxApprovers = 16
 
 var errMalformedSection = errors.New("the envelope's approvals are malformed")
 
-// Evidence says who has signed each request of an envelope. It depends only on the
-// envelope and the cluster's ID, and is immutable. A nil Evidence has no approvals.
+// Evidence says who has signed each request of an envelope. It is immutable.
+// A nil Evidence has no approvals.
 type Evidence struct {
 	// batchesByPosition is nil if the section is malformed.
 	batchesByPosition [][]*checkedBatch
@@ -38,7 +38,10 @@ type checkedBatch struct {
 
 // VerifySection checks the proofs and signatures in the section of an envelope with these requests. It
 // returns nil for an empty section. An invalid proof or signature does not affect the others.
-func VerifySection(clusterID protocol.Digest, section []byte, requests []protocol.Request) *Evidence {
+//
+// It checks only the signatures of keys that isApprover accepts, so that a submitter cannot make it decode keys or build
+// their tables. The methods of the result may be asked only about such keys, and their answers then do not depend on isApprover.
+func VerifySection(clusterID protocol.Digest, section []byte, requests []protocol.Request, isApprover func(PublicKey) bool) *Evidence {
 	if len(section) == 0 {
 		return nil
 	}
@@ -54,16 +57,21 @@ func VerifySection(clusterID protocol.Digest, section []byte, requests []protoco
 		return requests[position].GetMessage()
 	})
 	var signed []curve.SignedMessage
+	var results []*bool
 	for _, batch := range batches {
+		batch.isValid = make([]bool, len(batch.signatures))
 		for i := range batch.signatures {
-			signature := &batch.signatures[i]
-			signed = append(signed, curve.SignedMessage{PublicKey: signature.approver, Message: buildSigningInput(clusterID, signature.expiryMS, batch.treeHead), Signature: signature.value[:]})
+			if signature := &batch.signatures[i]; isApprover(signature.approver) {
+				input := buildSigningInput(clusterID, signature.expiryMS, batch.treeHead)
+				signed, results = append(signed, curve.SignedMessage{PublicKey: signature.approver, Message: input, Signature: signature.value[:]}), append(results, &batch.isValid[i])
+			}
 		}
 	}
-	results := curve.VerifySignatures(signed)
+	for i, isValid := range curve.VerifySignatures(signed) {
+		*results[i] = isValid
+	}
 	for _, batch := range batches {
-		batch.isValid, results = results[:len(batch.signatures)], results[len(batch.signatures):]
-		if !batch.verifyProof(leaves) {
+		if slices.Contains(batch.isValid, true) && !batch.verifyProof(leaves) {
 			clear(batch.isValid)
 		}
 	}

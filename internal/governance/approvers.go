@@ -92,21 +92,28 @@ func RemoveApprover(key ed25519.PublicKey) Operation {
 	return Operation{Kind: KindRemoveApprover, PublicKey: key}
 }
 
-func (p *permissions) isApproverKey(key approval.PublicKey) bool {
-	_, isKnown := p.approverRemovals[key]
+// ApproverKeys has the key of every approver so far, removed ones too, with the revision of its last removal or 0.
+type ApproverKeys map[approval.PublicKey]uint64
+
+// HasKey reports whether key is or was that of an approver.
+func (k ApproverKeys) HasKey(key approval.PublicKey) bool {
+	_, isKnown := k[key]
 	return isKnown
 }
+
+// GetApproverKeys returns a map that nothing changes. A later one of the same length has the same keys.
+func (l *Ledger) GetApproverKeys() ApproverKeys { return l.approverKeys }
 
 // registerApprovers reserves keys for ever, so that no submitter or party can have one of them.
 func (t *transaction) registerApprovers(keys []approval.PublicKey) error {
 	for _, key := range keys {
-		if t.isApproverKey(key) {
+		if t.approverKeys.HasKey(key) {
 			continue
 		}
 		if err := t.checkUnusedKey(key); err != nil {
 			return fmt.Errorf("approver %s: %w", key, err)
 		}
-		t.approverRemovals[key] = 0
+		t.approverKeys[key] = 0
 	}
 	return nil
 }
@@ -132,10 +139,10 @@ func (t *transaction) changeApprovers(owner string, rules *spendingRules, origin
 
 // removeApprover succeeds for a key that is removed already, so that overlapping emergency proposals do.
 func (t *transaction) removeApprover(key approval.PublicKey) error {
-	if !t.isApproverKey(key) {
+	if !t.approverKeys.HasKey(key) {
 		return fmt.Errorf("public key %s has never been that of an approver", key)
 	}
-	t.approverRemovals[key] = t.getNextRevision(t.approverRemovals[key])
+	t.approverKeys[key] = t.getNextRevision(t.approverKeys[key])
 	for ordinal := range t.keys {
 		t.keys[ordinal].approvers = t.keys[ordinal].approvers.removeKey(key)
 	}

@@ -80,7 +80,7 @@ func (l *Ledger) ListSecrets() (secrets Secrets) {
 			}
 		}
 	}
-	for _, key := range slices.SortedFunc(maps.Keys(l.approverRemovals), compareArrays) {
+	for _, key := range slices.SortedFunc(maps.Keys(l.approverKeys), compareArrays) {
 		addKey(key[:], KeyRetired, "It belonged to an approver, who approves for no key or submitter now.")
 	}
 	for earlier := l.membership.Previous; earlier != nil; earlier = earlier.Previous {

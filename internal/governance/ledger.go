@@ -10,7 +10,6 @@ import (
 	"math/big"
 	"slices"
 
-	"github.com/purlane/custody/internal/approval"
 	"github.com/purlane/custody/internal/governance/keytable"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
@@ -74,9 +73,8 @@ type permissions struct {
 	exceptionCount int
 	submitters     map[string]*Submitter
 	// keyOwners maps every submitter key, replaced ones too, to its submitter.
-	keyOwners map[[ed25519.PublicKeySize]byte]string
-	// approverRemovals has every approver's key, removed ones too, with the revision of its last removal or 0.
-	approverRemovals map[approval.PublicKey]uint64
+	keyOwners    map[[ed25519.PublicKeySize]byte]string
+	approverKeys ApproverKeys
 	// pending is the approved membership of the next epoch, or nil.
 	pending *protocol.Membership
 	// lastChangeMS is when pending was last set or cancelled.
@@ -109,7 +107,7 @@ func NewLedger(genesis *protocol.Membership) *Ledger {
 			submitters:  map[string]*Submitter{},
 			keyOwners:   map[[ed25519.PublicKeySize]byte]string{},
 
-			approverRemovals: map[approval.PublicKey]uint64{},
+			approverKeys: ApproverKeys{},
 		},
 		applied:        map[protocol.Digest]bool{},
 		table:          keytable.New(),
@@ -292,6 +290,6 @@ func (p *permissions) clonePermissions() permissions {
 		lastChangeMS:   p.lastChangeMS,
 		dealtKeys:      slices.Clip(p.dealtKeys),
 
-		approverRemovals: maps.Clone(p.approverRemovals),
+		approverKeys: maps.Clone(p.approverKeys),
 	}
 }

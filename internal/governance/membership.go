@@ -59,7 +59,7 @@ func (t *transaction) setPendingMembership(operation *Operation) error {
 	for _, id := range protocol.AllParties.ListMembers() {
 		party, previousKeys := t.pending.GetParty(id), t.membership.GetParty(id).ListKeys()
 		for role, key := range party.ListKeys() {
-			if t.isApproverKey([32]byte(key)) {
+			if t.approverKeys.HasKey([32]byte(key)) {
 				return fmt.Errorf("key %x of %s is or was that of an approver; generate a new secret", key, id)
 			}
 			_, isSubmitterKey := t.keyOwners[[32]byte(key)]

@@ -83,7 +83,7 @@ func (p *permissions) listRevisions(operation *Operation, addsSubmitter bool) (r
 		submitter = *existing
 	}
 	for _, key := range operation.Approvers.Keys {
-		revisions = append(revisions, p.approverRemovals[key])
+		revisions = append(revisions, p.approverKeys[key])
 	}
 	switch kind := operation.Kind; {
 	case kind == KindUnfreezeKeys:

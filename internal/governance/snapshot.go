@@ -275,10 +275,10 @@ func (p *permissions) listAllRules() []*spendingRules {
 // marshalApprovers writes each approver's key (32) with its revision (8), and then for each owner with approvers its
 // position in listAllRules (4), its ApproverList and their limits. Both lists have a count. The tables have the spending.
 func (l *Ledger) marshalApprovers(builder *cryptobyte.Builder) {
-	builder.AddUint32(uint32(len(l.approverRemovals)))
-	for _, key := range slices.SortedFunc(maps.Keys(l.approverRemovals), compareArrays) {
+	builder.AddUint32(uint32(len(l.approverKeys)))
+	for _, key := range slices.SortedFunc(maps.Keys(l.approverKeys), compareArrays) {
 		builder.AddBytes(key[:])
-		builder.AddUint64(l.approverRemovals[key])
+		builder.AddUint64(l.approverKeys[key])
 	}
 	all, ownerCount := l.listAllRules(), uint32(0)
 	for _, rules := range all {
@@ -301,7 +301,7 @@ func (l *Ledger) readApprovers(input *cryptobyte.String) bool {
 		var key approval.PublicKey
 		var revision uint64
 		ok := input.CopyBytes(key[:]) && input.ReadUint64(&revision)
-		l.approverRemovals[key] = revision
+		l.approverKeys[key] = revision
 		return ok
 	}
 	all := l.listAllRules()

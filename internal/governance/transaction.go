@@ -164,7 +164,7 @@ func (t *transaction) changeSubmitter(operation *Operation) error {
 // never regains authority, and accepts no key that a custody party or an approver holds.
 func (t *transaction) registerPublicKey(submitter *Submitter, operation *Operation) error {
 	publicKey := [ed25519.PublicKeySize]byte(operation.PublicKey)
-	if t.isApproverKey(publicKey) {
+	if t.approverKeys.HasKey(publicKey) {
 		return fmt.Errorf("public key %x is or was the key of an approver", publicKey)
 	}
 	if err := t.checkUnusedKey(publicKey); err != nil {

@@ -117,6 +117,20 @@ func TestRetryOutlivesItsApproval(t *testing.T) {
 	checkOutcome(t, n.submitApproved("y z", payouts...), base, "0 cancelled 1")
 }
 
+// One replica prepares the envelope before the proposal, and another one after it.
+func TestVerdictDoesNotDependOnWhenAnEnvelopeIsPrepared(t *testing.T) {
+	n := newReadyNode(t)
+	n.limitWithApprovers("a")
+	payouts := []request{newPayout("1", "a", "20.00 EUR"), newPayout("2", "a", "20.00 EUR")}
+	approvals := n.approveRequests("w", payouts...)
+	early := n.prepareEnvelope(n.signApproved(approvals, payouts[0]))
+	n.applyOperations(governance.SetApprovers("", []string{"a"}, listApprovers(1, "w"), newEuroLimit(10000, 15000)))
+	base := n.store.GetSize()
+	outcomes := n.applyPrepared(early, n.prepareEnvelope(n.signApproved(approvals, payouts[1])))
+	checkOutcome(t, outcomes[0], base, "0")
+	checkOutcome(t, outcomes[1], base, "1")
+}
+
 func TestApprovalLiftsOnlyTheLimitsOfItsOwner(t *testing.T) {
 	n := newReadyNode(t)
 	n.limitWithApprovers("a")
@@ -190,7 +204,7 @@ func TestCheckWithoutOneMessageAccusesNoLaterPayout(t *testing.T) {
 			return []byte(payouts[index-base].message), nil
 		},
 		ReadApprovals: func() (*approval.Evidence, int, error) {
-			return approval.VerifySection(identities.Genesis.ClusterID(), prepared.Envelope.Approvals, prepared.Envelope.Requests), int(index - base), nil
+			return approval.VerifySection(identities.Genesis.ClusterID(), prepared.Envelope.Approvals, prepared.Envelope.Requests, n.auditLog().GetApproverKeys().HasKey), int(index - base), nil
 		},
 	}
 	for ; index < n.store.GetSize(); index++ {

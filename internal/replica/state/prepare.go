@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/purlane/custody/internal/approval"
 	"github.com/purlane/custody/internal/crypto/dkg"
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/governance/keytable"
@@ -54,8 +53,7 @@ type requestBatch struct {
 	// keyNumbers has keytable.Absent for a key that was not active yet.
 	keyNumbers []keytable.Number
 	lookup     idLookup
-	// approvals is nil for an envelope without any.
-	approvals *approval.Evidence
+	approvals  checkedApprovals
 	// derivedKeys is the only field that a KindKeys envelope uses.
 	derivedKeys derivedKeys
 }
@@ -167,7 +165,7 @@ func (m *Machine) prepareBatch(envelope *protocol.Envelope, prober Prober) *requ
 		}
 	}
 	batch.lookup = startLookup(prober, envelope.Kind, ids)
-	batch.approvals = approval.VerifySection(m.clusterID, envelope.Approvals, requests)
+	batch.approvals = m.checkApprovals(envelope, checkedApprovals{})
 	return batch
 }
 

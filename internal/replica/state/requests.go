@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/purlane/custody/internal/approval"
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/governance/keytable"
 	"github.com/purlane/custody/internal/protocol"
@@ -18,6 +19,7 @@ type requestSequencer struct {
 	submitter   *governance.Submitter
 	submitterID []byte
 	batch       *requestBatch
+	approvals   *approval.Evidence
 	ownerTable
 
 	firstIndex uint64 // of entries[0]
@@ -46,7 +48,7 @@ func (s *requestSequencer) beginEnvelope(submitterID string, submitter *governan
 }
 
 // applyRequests is the serial bottleneck of the service. It allocates only the
-// outcome, and takes no lock.
+// outcome, and takes no lock for each request.
 func (m *Machine) applyRequests(origin location, prepared *Prepared) (*Outcome, error) {
 	envelope := prepared.Envelope
 	requestCount := len(envelope.Requests)
@@ -68,6 +70,7 @@ func (m *Machine) applyRequests(origin location, prepared *Prepared) (*Outcome, 
 	if err := sequencer.beginEnvelope(envelope.SubmitterID, submitter, batch); err != nil {
 		return nil, err
 	}
+	sequencer.approvals = m.checkApprovals(envelope, batch.approvals).evidence
 	outcome := outcomeBuilder{indexes: make([]uint64, 0, requestCount)}
 	for position := range envelope.Requests {
 		outcome.addResult(sequencer.sequenceRequest(envelope.Kind, position, &envelope.Requests[position]))
@@ -165,7 +168,7 @@ func (s *requestSequencer) addRequest(position int, request *protocol.Request) (
 			return loggedRequest{}, earlyReplacementError{err}
 		}
 	}
-	approvals := governance.RequestApprovals{Evidence: s.batch.approvals, Position: position}
+	approvals := governance.RequestApprovals{Evidence: s.approvals, Position: position}
 	if err := s.machine.ledger.ChargeAmount(s.machine.timestampMS, s.submitter, number, message.amount, approvals); err != nil {
 		return loggedRequest{}, err
 	}
