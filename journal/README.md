@@ -118,6 +118,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [The fast network and many clients, on separate machines](fast-network.md)
 - [The cost of envelopes and blocks](batching.md)
 - [The applying stage, and the cost of a block](block-cost.md)
+- [The servers' CPU time for each payout](server-cpu-time.md)
 - [Capacity on one machine](capacity.md)
 - [The whole service on real networks](real-networks.md)
 - [Measuring CometBFT and Tessera](peers.md)
