@@ -25,11 +25,12 @@ func TestProductMutations(t *testing.T) {
 		// It keeps only a few of them, because the scenario waits for a refused replay.
 		{"signer-keeps-nonces", "internal/signer/nonce/pool.go", "clear(taken)",
 			"for i, slot := range taken { taken[i] = nil; if slot != nil && (sequence+uint64(i))%8 == 1 { taken[i] = new(*slot); p.unusedCount++ } }", "replay-commitments", ReusedNonce},
-		{"signer-ignores-opening", "internal/signer/gate/gate.go", "*commitment != entry.Commitment", "commitment == nil", "request-unlogged", UngatedShare},
+		// It ignores only some, because the scenario waits for a refusal.
+		{"signer-ignores-opening", "internal/signer/gate/gate.go", "*commitment != entry.Commitment", "*commitment != entry.Commitment && commitment[0]%2 == 0", "request-unlogged", UngatedShare},
 		{"nonces-are-not-random", "internal/crypto/frost/nonce.go", "nonce.seed = [seedSize]byte(seeds[i*seedSize:])",
 			"nonce.seed = [seedSize]byte{byte(firstIndex/2 + i), 1}", "none", RepeatedCommitment},
 		// It trusts only some, because the scenario waits for a receipt.
-		{"sdk-trusts-one-refusal", "client/keys.go", "matchCount >= protocol.WeakQuorum", "matchCount >= protocol.WeakQuorum || t[id-1][0]%8 == 0", "refuse-and-log", FalseRefusal},
+		{"sdk-trusts-one-refusal", "internal/sdk/keys.go", "matchCount >= protocol.WeakQuorum", "matchCount >= protocol.WeakQuorum || t[id-1][0]%8 == 0", "refuse-and-log", FalseRefusal},
 	} {
 		t.Run(mutation.name, func(t *testing.T) {
 			path, directory := filepath.Join(root, mutation.file), t.TempDir()
