@@ -78,7 +78,7 @@ func (s *scheduler) addEvidence(evidence *wire.JobEvidence, byteCount int) {
 }
 
 // chargeMessage counts a message of byteCount bytes that the job retains, or
-// refuses the job. byteCount bounds the decoded size only if the lists are short.
+// refuses the job. If the lists are short, the frame and its decoded fields take at most twice byteCount.
 func (s *scheduler) chargeMessage(target *job, byteCount int, hasShortLists bool) bool {
 	target.byteCount += byteCount
 	s.openJobBytes += byteCount
