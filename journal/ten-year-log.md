@@ -164,6 +164,8 @@ A joiner holds every chunk that it fetches below S, whatever its age, together w
 
 ## The archive
 
+[What was built](archive.md#other-departures-from-the-design) differs in several details.
+
 ```toml
 [archive]
 url = "s3://bucket/prefix"          # or an absolute directory
@@ -177,8 +179,8 @@ The client library is `minio-go/v7`, which needs one module where the AWS SDK ne
 | Object | Content |
 |---|---|
 | `NUMBER.segment` | A segment of the chain, under the name that `store archive` gave it. So an existing archive opens. |
-| `log/level-L/NUMBER.segment`, `attachments/NUMBER.segment` | The other tables. Only level 0 is ever deleted locally. |
-| `ids/KEY/NUMBER.pairs` | The index segment of the entries [NUMBER × 2^24, (NUMBER + 1) × 2^24). KEY is the first 8 bytes of the SHA-256 hash of the fingerprint key. |
+| `log/level-L/NUMBER.segment` | The log. Only level 0 is ever deleted locally. |
+| `ids/NUMBER.segment` | The ID lists of that segment of chunks. |
 | `owner` | The header `CSTDAOWN` 1, a random archive ID (16), the cluster ID and the party. |
 | `catalog` | What this party has verified there. The store keeps a copy. |
 
@@ -192,7 +194,7 @@ An object of a table is a segment file with its records in order, so a record co
 2. It uploads the segment, unless an object of that name exists and passes step 3.
 3. It reads the whole object back, and verifies each record against the tree or the parent digests.
 4. It adds the segment to the catalog, locally and then in the bucket.
-5. Once the last record is older than `local_retention`, the index segment that covers it is in the catalog, and its tags are durable, it repeats step 3 unless that is under a day old, and deletes the file in the two steps above.
+5. Once the last record is older than `local_retention`, its ID lists are in the catalog, and its tags are durable, it repeats step 3 unless that is under a day old, and deletes the file in the two steps above.
    The chunks of all entries other than requests, cancellations and derived keys are first copied to the sparse table `log/kept/`, so signers and readers of governance never need the bucket.
 
 A crash repeats a step. A failed step is retried with a backoff, raises an alert, and deletes nothing. A bucket can still lose an object later. The inventory lists the bucket once a day, and the scrubber reads it at 4 MiB/s, which is one pass in half a year at the full size.
@@ -202,30 +204,23 @@ Either reports damage, which is repaired from the peers' archives and uploaded a
 
 Peers cannot check another party's index, and a missing pair would log an ID twice. So the party authenticates its copy itself.
 
-An **index segment** is computed from verified chunks, not from the local index, and is written once. It has the header `CSTDIPRS` 1, a table, and the pairs of 12 bytes in order of fingerprint. The table has, for each of the 16 partitions,
-the number of pairs and the SHA-256 digest of each 65,536 of them. The segment's tags follow, and the table has their digest too. The table's digest is in the catalog, so a ranged read of one partition can be verified.
+An **ID list** has the request IDs of 4,096 entries in log order, and a bit for each of their chunks that stays local. It is computed from verified chunks, not from the local index. Its record starts with an HMAC-SHA-256 tag
+of its number, its subtree hash and its compressed content. The first version of this design had sorted pairs instead; [the comparison](archive.md#the-copy-of-the-index-is-a-list-of-ids) says why they were dropped.
 
-The **catalog** has the header `CSTDCATL` 1, a random nonce, and one AES-256-GCM ciphertext. Its key is derived by HKDF-SHA-256 from the replica's secret, with the cluster ID and `custody/archive-catalog/v1`. The plaintext is:
+The **catalog** has the header `CSTDCATL` 1, a random nonce, and one AES-256-GCM ciphertext. Its key is derived by HKDF-SHA-256 from the replica's secret, with the cluster ID and `custody/archive-catalog/v1`. The plaintext has the owner,
+the key of the lists, the number of verified segments of each level with the root that covers them, the last digest of each segment of the chain, the damaged objects, and how much the party has deleted.
 
-| Field | Size |
-|---|---|
-| the archive ID, the fingerprint key, and the rules version of the index keys | 16 + 16 + 1 |
-| a tree size and root, and a block's height and digest, which cover everything listed | 8 + 32 + 8 + 32 |
-| for each table, the ranges of verified segments | 4 + 16 each |
-| for each index segment from 0, the digest of its table | 4 + 32 each; 763 kB at the full size |
+A rebuilt party accepts the catalog if it decrypts, and its own tree has that root at that size. An old catalog only covers less, and a forged one fails. After a change of the replica's secret the running party writes the catalog again.
+Without a valid catalog, as for a successor or an archive of `store archive`, the objects are only a source: the party reads and verifies all of them, and indexes the chunks.
 
-A rebuilt party accepts the catalog if it decrypts, and its own tree has that root at that size. It takes the listed chain segments as its own once the blocks that it has backfilled link down to the catalog's block.
-An old catalog only covers less, and a forged one fails. After a change of the replica's secret the running party writes the catalog again. Without a valid catalog, as for a successor or an archive of `store archive`, the objects are only a source: the party
-reads and verifies all of them, and indexes the chunks.
-
-To restore the index, it merges for one partition at a time that partition of 256 index segments into a run, and then those runs into one. The same procedure rebuilds a damaged run, from a sixteenth of the copy instead of the whole log.
+To restore the index, the backfill takes the IDs of the deleted chunks from the lists, and writes their tags. The same scan rebuilds a damaged run.
 
 ## The index
 
 **Fingerprints have 80 bits, of which the index holds 48.** A fresh ID hits one of n fingerprints of b bits with probability n / 2^b. In the tenth year that is 156,000 false hits a day with 48 bits, and 2.4 with 64.
 With 80 it is 0.07 in all ten years.
 
-The other 32 bits are a **tag**: the first 4 bytes of SHA-256(`custody/id-tag/v1` ‖ index key). The table `log/tags/` (`CSTDTAGS` 1) has one record for each 256 entries, with their tags in order, and 0 for an entry without an ID.
+The other 32 bits are a **tag**: the first 4 bytes of SHA-256(`custody/id-tag/v1` ‖ canonical spelling of the ID). The table `log/tags/` (`CSTDTAGS` 1) has one record for each 256 entries, with their tags in order, and 0 for an entry without an ID.
 A candidate whose chunk is not local is dropped if its tag differs, which costs one local read for one fresh ID in 700. Every other candidate is confirmed against the entry, as today, and so is one whose record of tags is missing or damaged.
 The archiver writes a segment's tags while it verifies the chunks, before it deletes them. Tags need no key, because nobody can aim at the keyed 48 bits.
 
@@ -304,7 +299,7 @@ With 8 GiB of filters, 30 days of local retention and 100 MB/s of transfer:
 | Memory for the log | 8 GiB | 8 GiB |
 | Random reads/s at 12,000 and 100,000 payouts/s | 12,700 and 106,000 | the same |
 | Until a wiped party counts: snapshot, ceremony entries, 10 s of blocks, rejoin | about 10 s with 2,000 keys; 30 s more for 3 GiB of keys | the same |
-| Until it is complete, from its own archive: index segments and branches | 2.3 hours | 23 hours |
+| Until it is complete, from its own archive: ID lists and branches, at the [measured rate](archive.md#the-copy-of-the-index-is-a-list-of-ids) | 5 hours | 50 hours |
 | Until its index is complete, from peers alone; until it is complete | 10 hours; 19 hours | 4.2 days; 7.8 days |
 | Retries of scattered old entries: 64 reads at a time, two requests of 30 ms each | 1,000/s | the same |
 
@@ -363,11 +358,11 @@ Packages in one row are independent. Each leaves the service working.
 
 | Package | Built | Not built |
 |---|---|---|
-| A | The chain, log, index and snapshots are components, behind the interfaces `verifiable` and `repairable`, which are `Unit` in two parts. The sizes of the chain's segments and its retention are limits that tests lower. | `Reader` and `Source`. Reads are local, and only repairs ask the peers. They come with the first archive that is read through. |
+| A, C, K | The components, and [the read path, the archive and the restore](archive.md), with their departures from this design | sorted index segments, which lists of IDs replaced |
 | B | `filter_memory_mib`, the merge rule, pacing and [cheaper reads](cold-index-reads.md) | |
 | D, H, I | [The resolver, a joiner's questions and old envelopes](resolution.md), with its departures from this design | |
 | E | [Snapshots in pages](snapshot-pages.md), by time and positions | the two further retained snapshots, which were dropped |
 | G, J | [The joiner](joiner.md), with its status and its gates | `ids-spellings/` and `progress` 3, which were dropped |
-| F | a status that examines at most 2,048 files | segments of version 2; the saved inventory |
+| F | a status that examines at most 2,048 files, [segments of version 2 and the saved inventory](archive.md#segments-of-version-2-and-the-saved-inventory) | |
 
 [The first steps](store-components.md) has their measurements.

@@ -13,3 +13,5 @@ Status: fixed. Rank 2.
 **Cost.** One more write of `progress` at a first start.
 
 **Test.** `TestArchivingSurvivesFirstStartOfReplica` in `internal/replica/storage`.
+
+**Later.** `store archive` and its tests were removed when [the replica took over archiving](../archive.md).

@@ -16,3 +16,5 @@ The command asks the replica to repair it.
 **Cost.** A run that has something to move reads the whole retained chain once.
 
 **Tests.** `TestArchiveStopsAtForeignBlockInsideSegment`, `TestArchiveStopsAtBrokenLinkInLaterSegment`, `TestArchiveVerifiesCertificateBelowGap`, `TestCheckOfForeignBlockSchedulesRepair`.
+
+**Later.** `store archive` and its tests were removed when [the replica took over archiving](../archive.md). `TestDamagedOrForeignLocalDataIsNotArchived` covers this case there.

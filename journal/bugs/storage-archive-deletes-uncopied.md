@@ -17,3 +17,5 @@ changes during the copy stays. Each block, not only the first, is compared with 
 
 **Tests.** `TestArchiveCopiesRestoredSegmentBeforeDeletingIt`, `TestArchiveKeepsSegmentThatChangesDuringCopy`, `TestArchiveInsideStoreIsRefused`. `TestArchiveSurvivesPowerLoss` cuts the power at each sync of a run, which had
 not been tried, and found no loss.
+
+**Later.** `store archive` and its tests were removed when [the replica took over archiving](../archive.md). `TestObjectIsVerifiedAgainBeforeDeletion`, `TestBucketFaultAtEachCall` and `TestArchiveSurvivesPowerLossAtEachSync` cover this case there.

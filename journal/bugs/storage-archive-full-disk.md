@@ -16,3 +16,5 @@ of a stored block, and so is of this cluster. A replica that starts in between f
 **Cost.** None.
 
 **Test.** `TestArchiveFreesFullDisk`.
+
+**Later.** `store archive` and its tests were removed when [the replica took over archiving](../archive.md). The replica does not run on a full disk, so that must now be enlarged.

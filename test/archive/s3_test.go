@@ -83,7 +83,7 @@ func (c *s3Cluster) getStorePath(id protocol.PartyID, name string) string {
 func (c *s3Cluster) checkDeleted(id protocol.PartyID) error {
 	for _, name := range []string{"chain/00000000.segment", firstChunksPath} {
 		if _, err := os.Stat(c.getStorePath(id, name)); !errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("%s of %s has error %v, expected it to be deleted", name, id, err)
+			return errors.Join(fmt.Errorf("%s has not deleted %s", id, name), err)
 		}
 	}
 	return nil

@@ -207,14 +207,14 @@ func (s *Store) ExportRecords(requested RecordRange, byteLimit int) (records [][
 // collectRecords calls read with each offset below count, until it fails or the records
 // have byteLimit bytes. It returns the error only if there is no record.
 func collectRecords(count uint64, byteLimit int, read func(offset uint64) ([]byte, error)) (records [][]byte, err error) {
-	for offset := uint64(0); offset < count && byteLimit > 0; offset++ {
-		record, err := read(offset)
-		if err != nil && offset == 0 {
-			return nil, err
-		} else if err != nil {
-			break
+	for uint64(len(records)) < count && byteLimit > 0 && err == nil {
+		var record []byte
+		if record, err = read(uint64(len(records))); err == nil {
+			records, byteLimit = append(records, record), byteLimit-len(record)
 		}
-		records, byteLimit = append(records, record), byteLimit-len(record)
+	}
+	if len(records) == 0 {
+		return nil, err
 	}
 	return records, nil
 }

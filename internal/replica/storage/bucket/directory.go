@@ -35,6 +35,9 @@ func NewDirectory(path string, uploadBytesPerSecond uint64) Bucket {
 // runCall abandons call if it outlasts ctx, because no system call on a network file system can be
 // cancelled. The caller may use what call has written only after a result of nil.
 func (d *directory) runCall(ctx context.Context, call func() error) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
 	select {
 	case d.permits <- struct{}{}:
 	case <-ctx.Done():
@@ -51,7 +54,8 @@ func (d *directory) runCall(ctx context.Context, call func() error) error {
 	case <-ctx.Done():
 	}
 	select {
-	case <-result:
+	case err := <-result:
+		return err
 	case <-time.After(abandonDelay):
 	}
 	return ctx.Err()
