@@ -20,8 +20,11 @@ type shard struct {
 
 func computeParity(block []byte) byte {
 	var sum uint64
-	for ; len(block) >= 8; block = block[8:] {
-		sum ^= binary.LittleEndian.Uint64(block)
+	if len(block) == parityBlockSize {
+		// Each query computes three parities, so a whole block has no loop.
+		read := func(word []byte) uint64 { return binary.LittleEndian.Uint64(word) }
+		sum = read(block) ^ read(block[8:]) ^ read(block[16:]) ^ read(block[24:]) ^ read(block[32:]) ^ read(block[40:]) ^ read(block[48:]) ^ read(block[56:])
+		block = nil
 	}
 	for _, value := range block {
 		sum ^= uint64(value)
