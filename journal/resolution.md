@@ -49,7 +49,34 @@ The wait does not cover the young entries that only a joiner lacks. That is [an 
 | The SDK splits by the union of three reports, and keeps the first envelope open. | It needs three equal reports, releases the first envelope, and submits it again only for a refusal. | With the union, one liar prevents the split, or separates two requests with one ID. Open first envelopes would hold all credits, nonces and the replicas' budget for submissions. |
 | Each party reports at once. | It does so if it must fetch. Otherwise it reports only if the envelope is still held back after a grace period. | A split sends each request twice, which gains nothing if seven parties have the chunks. |
 
+## Measurements
+
+**Fresh payouts while no archive answers.** `BenchmarkFreshPayoutsBesideOldRetries` runs seven parties, their signers, a gateway, SeaweedFS and the load on eight shared cores, at a round trip of 30 ms. The first million entries are
+three days old and only in the archives. The gateway gets 1,000 fresh payouts a second and 50 scattered old retries, so most of its envelopes are split. A second client of the same submitter sends another 1,000.
+Each cell has three alternating runs of 10 s, in ms. No fresh payout was missed.
+
+| Old retries | Other client, p99 | Same gateway, p99 | Same gateway, p50 | Old retries with a receipt |
+|---|--:|--:|--:|--:|
+| none | 180, 131, 147 | 183, 135, 150 | 135, 118, 118 | |
+| with healthy archives | 176, 223, 171 | 228, 287, 215 | 187, 178, 176 | all |
+| while S3 hangs and the directory is absent | 131, 158, 133 | 174, 210, 180 | 155, 171, 158 | 1 to 2%, whose chunks were held |
+
+So another envelope keeps its p99. A payout that shares its envelope with an old retry does not quite: it takes about 40 ms longer, for the report and the second envelope. With healthy archives the other client is 15 ms slower at the median.
+I did not find out why. The first envelope is then ordered as well, and the parties read from S3 and sync `held/` on the same cores.
+
+**The path of a fresh ID.** `BenchmarkChain` includes the probe and the resolution record. These are ns for each request on a quiet machine, before and after commit f38810f, in four alternating runs. I see no difference.
+
+| Requests in a block, cores | Before | After |
+|---|--:|--:|
+| 175, 1 | 6,374 to 7,763 | 4,998 to 7,998 |
+| 175, 8 | 1,230 to 1,310 | 1,229 to 1,326 |
+| 2,048, 1 | 4,089 to 5,177 | 3,998 to 4,514 |
+| 2,048, 8 | 1,154 to 1,290 | 1,191 to 1,223 |
+
 ## What went wrong
+
+The credits take twenty times the duration of the intake for the delay of busy processors. Once intake waited for the search, 8 ms of disk reads would have counted as saturation and shrunk the grants. I noticed that by reading,
+and did not measure it. The wait now counts as commit time.
 
 A replay prepares eight blocks ahead. The record of a retry could so list an entry that the replay had not appended yet, and `custody store check` failed on a healthy store. No unit test had a request and its retry
 in neighbouring blocks; the joiner's test on real processes found it. Such a record is now cut at the current size.

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -23,7 +22,6 @@ import (
 	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/cluster"
-	"github.com/purlane/custody/test/hostfaults"
 	"github.com/purlane/custody/test/s3server"
 	"github.com/purlane/custody/test/suite"
 )
@@ -44,25 +42,6 @@ type agedHistory struct {
 	archiveDirectory string
 }
 
-// createAgedCluster lets `custody dev` create a cluster in options.Directory, with a clock that is three days behind.
-func createAgedCluster(t testing.TB, options devnet.Options) {
-	executable := assert.RequireValue(hostfaults.BuildWithClockOffset(filepath.Join(cluster.GetRepositoryRoot(t), "cmd", "custody"), t.TempDir()))
-	hostPath := filepath.Join(t.TempDir(), "host")
-	assert.RequireValue(hostfaults.Open(hostPath)).SetClockOffset(-72 * time.Hour)
-	dev := &devnet.Process{Name: "dev", LogFile: filepath.Join(t.TempDir(), "dev.log"), Command: []string{
-		"env", hostfaults.PathVariable + "=" + hostPath, executable,
-		"dev", "--dir", options.Directory, "--base-port", strconv.Itoa(options.BasePort), "--keys", strconv.Itoa(cluster.KeyCount),
-	}}
-	assert.RequireNoError(t, dev.Start())
-	defer func() { assert.RequireNoError(t, dev.Stop()) }()
-	cluster.WaitUntil(t, "dev.json", func() error {
-		if _, err := devnet.LoadManifest(options.Directory); err != nil {
-			return fmt.Errorf("%w\n%s", err, dev.ReadLogTail())
-		}
-		return nil
-	})
-}
-
 // configureArchive is a devnet.Options.EditParty.
 func (h *agedHistory) configureArchive(plan *devnet.PartyPlan) error {
 	plan.Replica.Archive = &config.ArchiveFile{URL: h.archiveDirectory, LocalRetention: "48h", MaxMbit: 10_000}
@@ -78,8 +57,8 @@ func (h *agedHistory) configureArchive(plan *devnet.PartyPlan) error {
 func startAgedHistory(t testing.TB, roundTrip time.Duration) *agedHistory {
 	h := &agedHistory{s3: s3server.Start(t), archiveDirectory: t.TempDir()}
 	h.Workload = Workload{KeyCount: cluster.KeyCount}
-	options := devnet.Options{Directory: t.TempDir(), BasePort: cluster.ReservePorts(t), RoundTrip: roundTrip, EditParty: h.configureArchive}
-	createAgedCluster(t, options)
+	options := devnet.Options{Directory: t.TempDir(), BasePort: cluster.ReservePorts(t), KeyCount: cluster.KeyCount, RoundTrip: roundTrip, EditParty: h.configureArchive}
+	cluster.CreateAged(t, options, 72*time.Hour)
 	assert.RequireNoError(t, ExtendLog(t.Context(), options.Directory, Options{
 		Workload: h.Workload, RequestCount: 1 << 20, RequestsPerEnvelope: 2048, EnvelopesPerBlock: 2,
 		EmptyBlockCount: (storage.RetainedSnapshotCount + 1) * storage.SnapshotBlockInterval,

@@ -64,7 +64,7 @@ type Config struct {
 	Relay    *relay.Relay
 	// Submit starts the ordering of an envelope, and does not wait for it. It returns
 	// nil for one that is held or applied already.
-	Submit         func(envelope *protocol.Envelope, reportOld func(positions []uint32)) error
+	Submit         func(envelope *protocol.Envelope, reportOld func(positions []uint32)) (searchWait time.Duration, err error)
 	ReadEntry      func(index uint64) ([]byte, error)
 	IsCaughtUp     func() bool
 	BuildReadiness func(clientKey ed25519.PublicKey) *wire.Readiness

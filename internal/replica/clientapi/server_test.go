@@ -45,12 +45,12 @@ func startFixture(t *testing.T, edits ...func(*Server)) *fixture {
 	machine := assert.RequireValue(state.New(f.log.Genesis, store, nil))
 	f.Server = NewServer(Config{
 		Machine: machine, Outcomes: NewOutcomes(), Relay: relay.New(f.log.NewRelayConfig()), ReadEntry: store.ReadEntry,
-		Submit: func(envelope *protocol.Envelope, _ func([]uint32)) error {
+		Submit: func(envelope *protocol.Envelope, _ func([]uint32)) (time.Duration, error) {
 			if err := machine.Admit(machine.Prepare(envelope)); err != nil {
-				return fmt.Errorf("%w: %w", mempool.ErrNotAdmitted, err)
+				return 0, fmt.Errorf("%w: %w", mempool.ErrNotAdmitted, err)
 			}
 			f.submitted <- envelope
-			return nil
+			return 0, nil
 		},
 		WaitForHead: func(context.Context, uint64) (*wire.Checkpoint, error) { return new(wire.Checkpoint), nil },
 		IsCaughtUp:  func() bool { return !f.isRecovering.Load() },

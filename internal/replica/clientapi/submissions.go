@@ -200,12 +200,13 @@ func (c *connection) submitEnvelope(running *submission) (*decision, error) {
 	}
 	defer c.group.submits.Release(1)
 	config, envelope, startedAt := &c.server.config, running.envelope, time.Now()
-	err := config.Submit(envelope, func(positions []uint32) {
+	searchWait, err := config.Submit(envelope, func(positions []uint32) {
 		running.isOld.Store(true)
 		c.conn.Send(&wire.ClientResponse{Body: &wire.ClientResponse_OldPositions{OldPositions: &wire.OldPositions{SubmissionId: running.id, Positions: positions}}})
 	})
 	if err == nil && running.ticket != nil {
-		running.ticket.MarkSubmitted(time.Now(), time.Since(startedAt))
+		// The search waits for the disk, so it belongs to the commit time, and is no sign of busy processors.
+		running.ticket.MarkSubmitted(time.Now().Add(-searchWait), time.Since(startedAt)-searchWait)
 	}
 	if errors.Is(err, mempool.ErrNotAdmitted) || envelope.Kind == protocol.KindGovernance {
 		if outcome := config.Machine.FindOutcome(config.Machine.Prepare(envelope)); outcome != nil {

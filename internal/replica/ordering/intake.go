@@ -16,48 +16,54 @@ import (
 // that submitter's connection. Submit returns nil for an envelope that is held or
 // applied already, and otherwise may wrap mempool.ErrFull or mempool.ErrNotAdmitted.
 func (h *Host) Submit(envelope *protocol.Envelope) error {
-	return h.addEnvelope(envelope, mempool.Direct, nil)
+	_, err := h.addEnvelope(envelope, mempool.Direct, nil)
+	return err
 }
 
 // SubmitRequests is Submit that calls reportOld, at most once and on any goroutine, if the envelope
-// waits for old entries. Its argument has the positions that need them.
-func (h *Host) SubmitRequests(envelope *protocol.Envelope, reportOld func(positions []uint32)) error {
+// waits for old entries. Its argument has the positions that need them. searchWait
+// is the time for which the call has waited for the search of the request IDs, which reads the disk.
+func (h *Host) SubmitRequests(envelope *protocol.Envelope, reportOld func(positions []uint32)) (searchWait time.Duration, err error) {
 	return h.addEnvelope(envelope, mempool.Direct, reportOld)
 }
 
-func (h *Host) addEnvelope(envelope *protocol.Envelope, source protocol.PartyID, reportOld func([]uint32)) error {
+func (h *Host) addEnvelope(envelope *protocol.Envelope, source protocol.PartyID, reportOld func([]uint32)) (searchWait time.Duration, err error) {
 	var isNeeded bool
 	var held *state.Prepared
-	err := h.callLoop(func() (err error) {
+	err = h.callLoop(func() (err error) {
 		isNeeded, err = h.loop.pool.Offer(envelope, source)
 		held = h.loop.prepared[envelope.Digest]
 		return err
 	})
 	if held != nil && reportOld != nil {
-		resolution, oldPositions := h.resolver.Inspect(held)
-		h.reportWait(envelope.Digest, resolution, oldPositions, reportOld)
+		_, searchWait = h.waitForSearch(held, reportOld)
 	}
 	if !isNeeded {
-		return err
+		return searchWait, err
 	}
 	prepared := h.config.Machine.Prepare(envelope)
 	verification := mempool.Verification{Err: h.checkAdmission(prepared), EffectKey: prepared.EffectKey}
 	verification.IsPremature = envelope.GetMinRulesVersion() > h.config.Machine.GetRulesVersion()
 	if verification.Err == nil {
-		var oldPositions []uint32
-		verification.Resolution, oldPositions = h.resolver.Inspect(prepared)
-		h.reportWait(envelope.Digest, verification.Resolution, oldPositions, reportOld)
+		verification.Resolution, searchWait = h.waitForSearch(prepared, reportOld)
 	} else {
 		// An envelope that is not admitted costs a search only once three acknowledgements have overruled that.
 		verification.Resolution.NeedsEntries = envelope.Kind.HasSubmitter()
 	}
-	return h.callLoop(func() error {
+	return searchWait, h.callLoop(func() error {
 		err := h.loop.pool.AddVerified(envelope, source, verification)
 		if err == nil {
 			h.loop.keepEnvelope(inspectedEnvelope{prepared, verification.Resolution})
 		}
 		return err
 	})
+}
+
+func (h *Host) waitForSearch(prepared *state.Prepared, reportOld func([]uint32)) (mempool.Resolution, time.Duration) {
+	startedAt := time.Now()
+	resolution, oldPositions := h.resolver.Inspect(prepared)
+	h.reportWait(prepared.Envelope.Digest, resolution, oldPositions, reportOld)
+	return resolution, time.Since(startedAt)
 }
 
 // reportWait reports at once an envelope whose entries must be fetched. One whose old entries are local is

@@ -47,7 +47,7 @@ func (e EnvelopeHandler) HandleFrame(peer protocol.PartyID, frame []byte) error 
 		return err
 	}
 	e.Host.metrics.fetchedBytes.Add(float64(len(frame)))
-	if errors.Is(e.Host.addEnvelope(envelope, peer, nil), mempool.ErrNotAdmitted) {
+	if _, err := e.Host.addEnvelope(envelope, peer, nil); errors.Is(err, mempool.ErrNotAdmitted) {
 		e.Host.metrics.unadmitted.WithLabelValues(peer.String()).Inc()
 	}
 	return nil
