@@ -34,11 +34,12 @@ type commandLine struct {
 	Bench benchCommand `cmd:"" group:"local" help:"Send open-loop load to a test cluster, check every answer and report latency."`
 
 	// Commands of the group "payouts".
-	Verify    verifyCommand    `cmd:"" group:"payouts" help:"Verify a file of receipts, offline."`
-	Sign      signCommand      `cmd:"" group:"payouts" help:"Sign a payout file and write its receipts."`
-	Cancel    cancelCommand    `cmd:"" group:"payouts" help:"Make sure that a request ID is never signed, or get its receipt."`
-	Bank      bankCommand      `cmd:"" group:"payouts" help:"Decide which receipts a bank pays, and pay each payout once."`
-	Reconcile reconcileCommand `cmd:"" group:"payouts" help:"Compare receipts with a day or a range of the log, and total them."`
+	Verify         verifyCommand         `cmd:"" group:"payouts" help:"Verify a file of receipts, offline."`
+	Sign           signCommand           `cmd:"" group:"payouts" help:"Sign a payout file and write its receipts."`
+	ApprovePayouts approvePayoutsCommand `cmd:"" group:"payouts" help:"Review and approve payouts beyond a spending limit, offline."`
+	Cancel         cancelCommand         `cmd:"" group:"payouts" help:"Make sure that a request ID is never signed, or get its receipt."`
+	Bank           bankCommand           `cmd:"" group:"payouts" help:"Decide which receipts a bank pays, and pay each payout once."`
+	Reconcile      reconcileCommand      `cmd:"" group:"payouts" help:"Compare receipts with a day or a range of the log, and total them."`
 
 	// Commands of the group "log".
 	Lookup   lookupCommand   `cmd:"" group:"log" help:"Prove that a request ID is logged, cancelled, void or absent."`

@@ -52,17 +52,19 @@ func (f *formatFlags) buildOptionsForKey(keyID string) (options payoutfile.ReadO
 }
 
 type signCommand struct {
-	Connection    gatewayFlags  `embed:""`
-	Out           string        `help:"File for the receipts, one a line. Rows whose receipt it already holds are not sent again." placeholder:"RECEIPTS"`
-	ExpectCount   *int          `help:"Sign nothing unless the file has this many distinct payouts." placeholder:"N"`
-	ExpectTotal   []string      `help:"Sign nothing unless the payouts add up to this. Repeat it for each currency." sep:"none" placeholder:"EUR=1250.00"`
-	Key           string        `help:"The key that signs the payouts of a pain.001 file." placeholder:"KEY_ID"`
-	Format        formatFlags   `embed:""`
-	RetryTimeout  time.Duration `help:"How long to retry while the service is overloaded or unavailable." default:"30s"`
-	SkipVoidCheck bool          `help:"Do not ask the public log whether the rows are void. Exit code 0 then does not mean that a bank will pay them."`
-	DryRun        bool          `help:"Validate the file and print its payouts, without signing. With --policy, also check its keys and limits against the public log."`
-	Submitter     string        `help:"With --dry-run and --policy, also check this submitter's grants, prefix and limits." placeholder:"SUBMITTER"`
-	File          string        `arg:"" help:"CSV or JSON Lines with the fields request_id, key_id, amount, currency, beneficiary and reference, and optionally account, executing_bank, pay_by and replaces. With the column scheme, and debtor_name and debtor_account, the parties see no payee. Other columns need --profile. An ISO 20022 pain.001 file needs --key."`
+	Connection      gatewayFlags  `embed:""`
+	Out             string        `help:"File for the receipts, one a line. Rows whose receipt it already holds are not sent again." placeholder:"RECEIPTS"`
+	ExpectCount     *int          `help:"Sign nothing unless the file has this many distinct payouts." placeholder:"N"`
+	ExpectTotal     []string      `help:"Sign nothing unless the payouts add up to this. Repeat it for each currency." sep:"none" placeholder:"EUR=1250.00"`
+	Key             string        `help:"The key that signs the payouts of a pain.001 file." placeholder:"KEY_ID"`
+	Format          formatFlags   `embed:""`
+	RetryTimeout    time.Duration `help:"How long to retry while the service is overloaded or unavailable." default:"30s"`
+	SkipVoidCheck   bool          `help:"Do not ask the public log whether the rows are void. Exit code 0 then does not mean that a bank will pay them."`
+	DryRun          bool          `help:"Validate the file and print its payouts, without signing. With --policy, also check its keys and limits against the public log."`
+	RequestApproval string        `help:"Sign nothing, and write the payouts to this file for custody approve-payouts. With --policy, also check their keys and their approvers' limits." placeholder:"REQUEST"`
+	Approval        []string      `help:"A file of custody approve-payouts. Repeatable." sep:"none" placeholder:"APPROVAL"`
+	Submitter       string        `help:"With --policy, and --dry-run or --request-approval, also check this submitter's grants, prefix and limits." placeholder:"SUBMITTER"`
+	File            string        `arg:"" help:"CSV or JSON Lines with the fields request_id, key_id, amount, currency, beneficiary and reference, and optionally account, executing_bank, pay_by and replaces. With the column scheme, and debtor_name and debtor_account, the parties see no payee. Other columns need --profile. An ISO 20022 pain.001 file needs --key."`
 }
 
 func (c *signCommand) Run(ctx context.Context) error {
@@ -72,12 +74,8 @@ func (c *signCommand) Run(ctx context.Context) error {
 		return err
 	}
 	readOptions.ExpectedCount, readOptions.ExpectedTotals = c.ExpectCount, c.ExpectTotal
-	if c.DryRun && c.Connection.Policy != "" {
-		if err := addPayoutChecks(ctx, &readOptions, c.Connection.Policy, c.Submitter, refuseUnapproved); err != nil {
-			return err
-		}
-	} else if c.Submitter != "" {
-		return errors.New("--submitter needs --dry-run and --policy")
+	if err := c.addLedgerChecks(ctx, &readOptions); err != nil {
+		return err
 	}
 	if c.DryRun {
 		summary, err := signing.PrintMessages(ctx, c.File, readOptions, os.Stdout)
@@ -86,7 +84,7 @@ func (c *signCommand) Run(ctx context.Context) error {
 		}
 		return err
 	}
-	if c.Out == "" {
+	if c.Out == "" && c.RequestApproval == "" {
 		return errors.New("--gateway, --token-file and --out are required, unless --dry-run is set")
 	}
 	gateway, err := c.Connection.createClient()
@@ -95,6 +93,17 @@ func (c *signCommand) Run(ctx context.Context) error {
 	}
 	defer gateway.Close()
 	options := signing.Options{InputPath: c.File, OutputPath: c.Out, Signer: gateway, Progress: os.Stderr, ReadOptions: readOptions, RetryTimeout: c.RetryTimeout}
+	if c.RequestApproval != "" {
+		options.OutputPath = c.RequestApproval
+		summary, err := signing.WriteApprovalRequest(ctx, options, gateway.FetchClusterID)
+		if err == nil {
+			fmt.Printf("Signed nothing. Give %s to the approvers, for `custody approve-payouts`.\n%s", c.RequestApproval, summary)
+		}
+		return err
+	}
+	if options.Approvals, err = loadPayoutApprovals(ctx, c.Approval); err != nil {
+		return err
+	}
 	options.FetchGatewayPolicy = gateway.FetchPolicy
 	if options.Verifier, err = c.Connection.loadVerifier(ctx); err != nil {
 		return err
@@ -117,6 +126,24 @@ func (c *signCommand) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("Wrote %d receipts to %s: %s\n%s", result.RowCount, c.Out, result.Outcome, result.Summary)
+	return nil
+}
+
+// addLedgerChecks makes a run that signs nothing check its payouts against the public log, if it has a policy.
+func (c *signCommand) addLedgerChecks(ctx context.Context, options *payoutfile.ReadOptions) error {
+	isRequest := c.RequestApproval != ""
+	switch {
+	case c.DryRun && (isRequest || len(c.Approval) > 0):
+		return errors.New("--dry-run takes no approvals; --request-approval with --policy checks a file as if it were approved, and signs nothing")
+	case isRequest && len(c.Approval) > 0:
+		return errors.New("--request-approval signs nothing, so it takes no --approval")
+	case c.DryRun && c.Connection.Policy != "":
+		return addPayoutChecks(ctx, options, c.Connection.Policy, c.Submitter, refuseUnapproved)
+	case isRequest && c.Connection.Policy != "":
+		return addPayoutChecks(ctx, options, c.Connection.Policy, c.Submitter, func(*receipt.Payout, error) error { return nil })
+	case c.Submitter != "":
+		return errors.New("--submitter needs --dry-run and --policy, or --request-approval and --policy")
+	}
 	return nil
 }
 

@@ -175,10 +175,6 @@ func (c *Client) SignBatch(ctx context.Context, requests []client.Request) ([]cl
 
 // SignPayouts calls POST /v1/payouts. Each request has a version 4 record in place of its message.
 func (c *Client) SignPayouts(ctx context.Context, requests []client.Request) ([]client.Result, error) {
-	records := make([][]byte, len(requests))
-	for position, request := range requests {
-		records[position] = request.Message
-	}
 	end := []byte("]}")
 	if approvals := listApprovals(requests); len(approvals) > 0 {
 		encoded, err := json.Marshal(approvals)
@@ -187,7 +183,16 @@ func (c *Client) SignPayouts(ctx context.Context, requests []client.Request) ([]
 		}
 		end = slices.Concat([]byte(`],"approvals":`), encoded, []byte("}"))
 	}
-	return c.requestResults(ctx, "/v1/payouts", slices.Concat([]byte(`{"payouts":[`), bytes.Join(records, []byte(",")), end), len(requests))
+	return c.requestResults(ctx, "/v1/payouts", joinRecords(requests, end), len(requests))
+}
+
+// joinRecords returns the member payouts of a body, followed by end.
+func joinRecords(requests []client.Request, end []byte) []byte {
+	records := make([][]byte, len(requests))
+	for position, request := range requests {
+		records[position] = request.Message
+	}
+	return slices.Concat([]byte(`{"payouts":[`), bytes.Join(records, []byte(",")), end)
 }
 
 // listApprovals returns each approval of requests once, as it is: the caller narrows a large one. It stops

@@ -37,6 +37,8 @@ type batchRow struct {
 	replaced  *receipt.Receipt
 	// isWithheld means that the row is not logged, and is not sent because the file has objections.
 	isWithheld bool
+	// isUncovered means that the run has approvals, and that none has the row.
+	isUncovered bool
 	// replacedErr says why a replacement that is already logged has no replaced.
 	replacedErr error
 }
@@ -130,6 +132,9 @@ func (r *signingRun) sendRows(ctx, callCtx context.Context, rows []*batchRow) er
 	requests := make([]client.Request, len(rows))
 	for i, row := range rows {
 		requests[i] = row.Request
+	}
+	if err := r.attachApprovals(ctx, rows, requests); err != nil {
+		return err
 	}
 	results, err := r.signRequests(callCtx, requests)
 	switch problem := client.AsError(err); {

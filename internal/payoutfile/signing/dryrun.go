@@ -11,10 +11,9 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
-// PrintMessages validates the payout file at path, then writes the record of each row to
-// output, one a line. It signs nothing. It refuses a file with objections, and a row that
-// is past its pay_by date, since it does not know which rows are signed.
-func PrintMessages(ctx context.Context, path string, options payoutfile.ReadOptions, output io.Writer) (*payoutfile.Summary, error) {
+// openUnsignedFile refuses a file with objections, and a row that is past its pay_by date, since it
+// does not know which rows are signed.
+func openUnsignedFile(ctx context.Context, path string, options payoutfile.ReadOptions) (*payoutfile.File, error) {
 	options.IsSigning = true
 	checkPayout, now := options.CheckPayout, time.Now()
 	options.CheckPayout = func(payout *receipt.Payout) error {
@@ -30,15 +29,27 @@ func PrintMessages(ctx context.Context, path string, options payoutfile.ReadOpti
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
 	if file.Summary.Objections != nil {
+		file.Close()
 		return nil, payoutfile.NewRefusal(path, file.Summary.Objections)
 	}
 	if options.CheckAllPayouts != nil {
 		if err := options.CheckAllPayouts(); err != nil {
+			file.Close()
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
+	return file, nil
+}
+
+// PrintMessages validates the payout file at path, then writes the record of each row to
+// output, one a line. It signs nothing, and refuses what openUnsignedFile refuses.
+func PrintMessages(ctx context.Context, path string, options payoutfile.ReadOptions, output io.Writer) (*payoutfile.Summary, error) {
+	file, err := openUnsignedFile(ctx, path, options)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
 	writer := bufio.NewWriterSize(output, 256<<10)
 	for row, err := range file.ReadRows() {
 		if err == nil {

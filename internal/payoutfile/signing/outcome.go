@@ -50,12 +50,26 @@ type IncompleteError struct {
 	Refusals payoutfile.RowErrors
 	// ConflictCount counts those with the code request_id_conflict.
 	ConflictCount int
+	// UnapprovedCount counts those with approval_required, and UncoveredCount those of them that the run's approvals lack.
+	UnapprovedCount, UncoveredCount int
 	// Cause says why the run stopped early, if it did.
 	Cause error
 }
 
+func (e *IncompleteError) countRefusal(row *batchRow) {
+	switch row.refusal.Code {
+	case client.CodeRequestIDConflict:
+		e.ConflictCount++
+	case client.CodeApprovalRequired:
+		e.UnapprovedCount++
+		if row.isUncovered {
+			e.UncoveredCount++
+		}
+	}
+}
+
 func (e *IncompleteError) Error() string {
-	text := "not every row has a receipt: " + e.String()
+	text := "not every row has a receipt: " + e.String() + e.adviseOnApprovals()
 	if e.UnknownCount+e.UnsentCount > 0 {
 		text += "\nunknown rows may be signed: run the same command again to complete the file"
 	}

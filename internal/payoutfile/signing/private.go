@@ -10,6 +10,8 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
+var errNeedsGateway = client.Errorf(client.CodeInvalidRequest, "only a gateway can sign a payout with a scheme")
+
 // PayoutSigner is a Signer that also takes private payouts, as *gatewayclient.Client does.
 type PayoutSigner interface {
 	// SignPayouts is SignBatch for requests that have a record in place of their message.
@@ -23,7 +25,7 @@ func (r *signingRun) signRequests(ctx context.Context, requests []client.Request
 	}
 	signer, hasSecret := r.options.Signer.(PayoutSigner)
 	if !hasSecret {
-		return nil, client.Errorf(client.CodeInvalidRequest, "only a gateway can sign a payout with a scheme")
+		return nil, errNeedsGateway
 	}
 	results, err := signer.SignPayouts(ctx, requests)
 	if err != nil && client.AsError(err).Code == client.CodeUnknownRoute {

@@ -42,6 +42,8 @@ type Signer interface {
 type Options struct {
 	InputPath, OutputPath string
 	Signer                Signer
+	// Approvals has at most client.MaxApprovals elements. A private file then needs a Signer that is a Preparer.
+	Approvals []*client.Approval
 	// Verifier checks each receipt before it is written.
 	Verifier *receipt.Verifier
 	// Progress receives about one line a second.
@@ -218,9 +220,7 @@ func (r *signingRun) writeBatch(b *batch) error {
 		}
 		if row.refusal != nil {
 			r.result.Refusals.AddError(&payoutfile.RowError{Line: row.Line, Cause: fmt.Errorf("request_id %q with key_id %q: %w", row.RequestID, row.KeyID, row.refusal)})
-			if row.refusal.Code == client.CodeRequestIDConflict {
-				r.result.ConflictCount++
-			}
+			r.result.countRefusal(row)
 		}
 	}
 	r.progress.Do(func() {

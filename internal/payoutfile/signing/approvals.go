@@ -1,0 +1,167 @@
+package signing
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/approver"
+	"github.com/purlane/custody/internal/gateway/gatewayclient"
+	"github.com/purlane/custody/internal/payoutfile"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
+)
+
+// Preparer is a Signer that builds the messages of private payouts, as *gatewayclient.Client does.
+type Preparer interface {
+	PreparePayouts(ctx context.Context, requests []client.Request) ([]gatewayclient.Preparation, error)
+}
+
+// prepareRequests returns the messages that signRequests would log. It halves a body that is too large.
+func prepareRequests(ctx context.Context, signer Signer, requests []client.Request) ([]gatewayclient.Preparation, error) {
+	if !receipt.IsPrivate(requests[0].Message) {
+		prepared := make([]gatewayclient.Preparation, len(requests))
+		for i, request := range requests {
+			prepared[i].Payout = &approver.Payout{Message: request.Message}
+		}
+		return prepared, nil
+	}
+	preparer, hasSecret := signer.(Preparer)
+	if !hasSecret {
+		return nil, errNeedsGateway
+	}
+	prepared, err := preparer.PreparePayouts(ctx, requests)
+	if err == nil || client.AsError(err).Code != client.CodeTooLarge || len(requests) == 1 {
+		return prepared, err
+	}
+	first, err := prepareRequests(ctx, signer, requests[:len(requests)/2])
+	if err != nil {
+		return nil, err
+	}
+	second, err := prepareRequests(ctx, signer, requests[len(requests)/2:])
+	return append(first, second...), err
+}
+
+// WriteApprovalRequest validates the input file as PrintMessages does, and writes its distinct payouts
+// to options.OutputPath for their approvers. It signs nothing.
+func WriteApprovalRequest(ctx context.Context, options Options, fetchClusterID func(context.Context) (protocol.Digest, error)) (*payoutfile.Summary, error) {
+	options.RetryTimeout = cmp.Or(options.RetryTimeout, DefaultRetryTimeout)
+	output, err := approver.CreateOutput(options.OutputPath, "an earlier request for approval", approver.IsRequest)
+	if err != nil {
+		return nil, err
+	}
+	defer output.Discard()
+	options.SpoolDirectory = filepath.Dir(options.OutputPath)
+	file, err := openUnsignedFile(ctx, options.InputPath, options.ReadOptions)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	var clusterID protocol.Digest
+	if err := retryCall(ctx, options.RetryTimeout, func() (err error) {
+		clusterID, err = fetchClusterID(ctx)
+		return err
+	}); err != nil {
+		return nil, fmt.Errorf("fetch the cluster's ID: %w", err)
+	}
+	writer, err := approver.NewRequestWriter(output, clusterID, file.Summary.RowCount-file.Summary.RepeatedRowCount)
+	if err != nil {
+		return nil, err
+	}
+	var rows []payoutfile.Row
+	for row, err := range file.ReadRows() {
+		first := &row
+		if err == nil && file.Summary.RepeatedRowCount > 0 {
+			first, err = file.FindRow(row.RequestID)
+		}
+		if err == nil && first.Offset == row.Offset {
+			rows = append(rows, row)
+		}
+		if err == nil && len(rows) == maxBatchRows {
+			err, rows = writeRequestRows(ctx, &options, writer, rows), rows[:0]
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if err := cmp.Or(writeRequestRows(ctx, &options, writer, rows), writer.Flush()); err != nil {
+		return nil, err
+	}
+	return file.Summary, output.Commit()
+}
+
+func writeRequestRows(ctx context.Context, options *Options, writer *approver.RequestWriter, rows []payoutfile.Row) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	requests := make([]client.Request, len(rows))
+	for i := range rows {
+		requests[i] = rows[i].Request
+	}
+	var prepared []gatewayclient.Preparation
+	if err := retryCall(ctx, options.RetryTimeout, func() (err error) {
+		prepared, err = prepareRequests(ctx, options.Signer, requests)
+		return err
+	}); err != nil {
+		return err
+	}
+	for i, result := range prepared {
+		if result.Err != nil {
+			return &payoutfile.RowError{Line: rows[i].Line, Cause: result.Err}
+		}
+		built := receipt.Receipt{Message: result.Payout.Message, Instruction: result.Payout.Instruction, InstructionSalt: result.Payout.InstructionSalt}
+		if !bytes.Equal(built.BuildRecord(), rows[i].Message) {
+			return fmt.Errorf("the gateway has built another payout than that of line %d", rows[i].Line)
+		}
+		if err := writer.WritePayout(result.Payout); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// attachApprovals gives requests, which are those of rows, the part of each approval that covers them.
+// A row that the gateway does not prepare is sent without one, since it may be logged.
+func (r *signingRun) attachApprovals(ctx context.Context, rows []*batchRow, requests []client.Request) error {
+	if len(r.options.Approvals) == 0 {
+		return nil
+	}
+	prepared, err := prepareRequests(ctx, r.options.Signer, requests)
+	if err != nil {
+		return err
+	}
+	messages := make([][]byte, len(rows))
+	for i, result := range prepared {
+		if result.Payout != nil {
+			messages[i] = result.Payout.Message
+		}
+	}
+	var narrowed []*client.Approval
+	for _, whole := range r.options.Approvals {
+		if part := whole.NarrowTo(messages); part != nil {
+			narrowed = append(narrowed, part)
+		}
+	}
+	for i, row := range rows {
+		requests[i].Approvals = narrowed
+		row.isUncovered = !slices.ContainsFunc(narrowed, func(part *client.Approval) bool { return part.CoversMessage(messages[i]) })
+	}
+	return nil
+}
+
+// adviseOnApprovals is empty if no row needs an approval.
+func (e *IncompleteError) adviseOnApprovals() (text string) {
+	if e.UnapprovedCount == 0 {
+		return ""
+	}
+	text = fmt.Sprintf("\n%d rows need approval, and keep their request IDs: run this command with --request-approval REQUEST in place of --out, "+
+		"have each approver run `custody approve-payouts` on REQUEST, and sign the same file again with one --approval for each", e.UnapprovedCount)
+	if e.UncoveredCount > 0 {
+		text += fmt.Sprintf("\n%d of them are in none of the given approvals: those are of another file, or the rows, the options or the gateway's blinding secret have changed since", e.UncoveredCount)
+	}
+	return text
+}
