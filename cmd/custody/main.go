@@ -56,9 +56,10 @@ type commandLine struct {
 	Keys       keysCommand       `cmd:"" group:"operations" help:"Create, list and export payout keys, verified against the log."`
 
 	// Commands of the group "servers".
-	Replica replicaCommand `cmd:"" group:"servers" help:"Run a party's replica: consensus, storage and the public log."`
-	Signer  signerCommand  `cmd:"" group:"servers" help:"Run one of a party's signers, which hold its key shares."`
-	Gateway gatewayCommand `cmd:"" group:"servers" help:"Serve the JSON signing API for one submitter."`
+	Replica  replicaCommand  `cmd:"" group:"servers" help:"Run a party's replica: consensus, storage and the public log."`
+	Signer   signerCommand   `cmd:"" group:"servers" help:"Run one of a party's signers, which hold its key shares."`
+	Gateway  gatewayCommand  `cmd:"" group:"servers" help:"Serve the JSON signing API for one submitter."`
+	Approver approverCommand `cmd:"" group:"servers" help:"Approve payouts to listed accounts, or those that the platform confirms."`
 }
 
 var commandGroups = kong.Groups{
@@ -70,7 +71,7 @@ var commandGroups = kong.Groups{
 }
 
 // serverCommands log JSON. All other commands log text.
-var serverCommands = []string{"replica", "signer", "gateway"}
+var serverCommands = []string{"replica", "signer", "gateway", "approver"}
 
 // decidingCommands give exit code 2 a meaning.
 var decidingCommands = []string{"bank", "cancel", "lookup", "reconcile"}

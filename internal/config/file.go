@@ -124,7 +124,7 @@ func MarshalTOML[T ReplicaFile | SignerFile | GatewayFile](file *T) []byte {
 }
 
 // ParseTOML decodes a configuration file without reading the files that it names.
-func ParseTOML[T ReplicaFile | SignerFile | GatewayFile | S3CredentialsFile | ScopedTokensFile](data []byte) (*T, error) {
+func ParseTOML[T ReplicaFile | SignerFile | GatewayFile | S3CredentialsFile | ScopedTokensFile | ApproverFile](data []byte) (*T, error) {
 	file := new(T)
 	err := toml.NewDecoder(bytes.NewReader(trimByteOrderMark(data))).DisallowUnknownFields().Decode(file)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
@@ -145,7 +145,7 @@ func ParseTOML[T ReplicaFile | SignerFile | GatewayFile | S3CredentialsFile | Sc
 }
 
 // loadTOML parses the file at path and passes it to resolve, with its directory.
-func loadTOML[T ReplicaFile | SignerFile | GatewayFile, R any](path string, resolve func(*T, baseDirectory) (*R, error)) (*R, error) {
+func loadTOML[T ReplicaFile | SignerFile | GatewayFile | ApproverFile, R any](path string, resolve func(*T, baseDirectory) (*R, error)) (*R, error) {
 	path, err := filepath.Abs(path)
 	if err != nil {
 		return nil, err

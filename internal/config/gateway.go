@@ -15,20 +15,21 @@ const minTokenSize = 16
 
 // GatewayFile is a gateway's configuration file.
 type GatewayFile struct {
-	Version            int            `toml:"version"`
-	GenesisFile        string         `toml:"genesis_file"`
-	PolicyFile         string         `toml:"policy_file"`
-	SubmitterID        string         `toml:"submitter_id"`
-	SecretFile         string         `toml:"secret_file"`
-	PassphraseFile     string         `toml:"passphrase_file,omitempty"`
-	TokenFile          string         `toml:"token_file,omitempty"`
-	ScopedTokensFile   string         `toml:"scoped_tokens_file,omitempty"`
-	BlindingSecretFile string         `toml:"blinding_secret_file,omitempty"`
-	ListenAddress      string         `toml:"listen_address"`
-	AdminListenAddress string         `toml:"admin_listen_address,omitempty"`
-	TLSCertificateFile string         `toml:"tls_certificate_file,omitempty"`
-	TLSKeyFile         string         `toml:"tls_key_file,omitempty"`
-	PartyAddresses     PartyAddresses `toml:"party_addresses,omitempty"`
+	Version            int                `toml:"version"`
+	GenesisFile        string             `toml:"genesis_file"`
+	PolicyFile         string             `toml:"policy_file"`
+	SubmitterID        string             `toml:"submitter_id"`
+	SecretFile         string             `toml:"secret_file"`
+	PassphraseFile     string             `toml:"passphrase_file,omitempty"`
+	TokenFile          string             `toml:"token_file,omitempty"`
+	ScopedTokensFile   string             `toml:"scoped_tokens_file,omitempty"`
+	BlindingSecretFile string             `toml:"blinding_secret_file,omitempty"`
+	ListenAddress      string             `toml:"listen_address"`
+	AdminListenAddress string             `toml:"admin_listen_address,omitempty"`
+	TLSCertificateFile string             `toml:"tls_certificate_file,omitempty"`
+	TLSKeyFile         string             `toml:"tls_key_file,omitempty"`
+	PartyAddresses     PartyAddresses     `toml:"party_addresses,omitempty"`
+	Approvers          []ApproverRuleFile `toml:"approvers,omitempty"`
 }
 
 // Gateway is a gateway's validated configuration.
@@ -49,6 +50,8 @@ type Gateway struct {
 	BlindingSecretFile string
 	// TLSCertificateFile and TLSKeyFile are both absolute or both empty.
 	TLSCertificateFile, TLSKeyFile string
+	// The first of Approvers that has a payout's key applies to it.
+	Approvers []ApproverRule
 }
 
 // LoadGateway reads a gateway's configuration file and the files that it names.
@@ -57,10 +60,6 @@ func LoadGateway(path string) (*Gateway, error) { return loadTOML(path, (*Gatewa
 // Validate checks the fields without reading the files that they name.
 func (f *GatewayFile) Validate() error {
 	_, addressesErr := f.PartyAddresses.resolveAddresses()
-	var tlsErr error
-	if (f.TLSCertificateFile == "") != (f.TLSKeyFile == "") {
-		tlsErr = errors.New("tls_certificate_file and tls_key_file must be set together")
-	}
 	return errors.Join(
 		checkVersion(f.Version),
 		requireField("genesis_file", f.GenesisFile),
@@ -70,8 +69,15 @@ func (f *GatewayFile) Validate() error {
 		requireField("token_file", cmp.Or(f.TokenFile, f.ScopedTokensFile)),
 		validateListenAddress("listen_address", f.ListenAddress),
 		validateOptionalListenAddress("admin_listen_address", f.AdminListenAddress),
-		tlsErr, addressesErr,
+		checkTLSFiles(f.TLSCertificateFile, f.TLSKeyFile), addressesErr,
 	)
+}
+
+func checkTLSFiles(certificateFile, keyFile string) error {
+	if (certificateFile == "") != (keyFile == "") {
+		return errors.New("tls_certificate_file and tls_key_file must be set together")
+	}
+	return nil
 }
 
 func (f *GatewayFile) resolve(base baseDirectory) (*Gateway, error) {
@@ -85,6 +91,13 @@ func (f *GatewayFile) resolve(base baseDirectory) (*Gateway, error) {
 	}
 	if gateway.Addresses, err = f.PartyAddresses.resolveAddresses(); err != nil {
 		return nil, err
+	}
+	for index := range f.Approvers {
+		rule, err := f.Approvers[index].resolve(base)
+		if err != nil {
+			return nil, fmt.Errorf("approvers[%d]: %w", index, err)
+		}
+		gateway.Approvers = append(gateway.Approvers, rule)
 	}
 	gateway.Genesis, err = LoadFile(base.resolvePath(f.GenesisFile), func(data []byte) ([]byte, error) {
 		_, err := ParseGenesis(data)

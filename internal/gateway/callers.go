@@ -24,7 +24,8 @@ var errNoToken = client.Errorf(client.CodeUnauthenticated, "the Authorization he
 type callerTable struct {
 	unscoped Signer
 	signers  atomic.Pointer[map[httpauth.TokenHash]*scopedSigner]
-	// logger may be replaced before the first call.
+	// approvers and logger may be replaced before setTokens is called.
+	approvers       *approverTable
 	logger          *slog.Logger
 	calls, refusals *prometheus.CounterVec
 	expiries        *prometheus.GaugeVec
@@ -53,7 +54,7 @@ func (t *callerTable) setTokens(set tokens.Set) {
 	t.expiries.Reset()
 	for hash, token := range set {
 		refusalCount, warnings := t.refusals.WithLabelValues(token.Name), &rate.Sometimes{Interval: refusalLogInterval}
-		signers[hash] = &scopedSigner{unscoped: t.unscoped, token: token, recordRefusal: func(reason error) {
+		signers[hash] = &scopedSigner{unscoped: t.unscoped, approvers: t.approvers, token: token, recordRefusal: func(reason error) {
 			refusalCount.Inc()
 			warnings.Do(func() { t.logger.Warn("refused a token", "token", token.Name, "reason", reason) })
 		}}

@@ -31,8 +31,15 @@ func reloadCredentials(configuration *config.Gateway, certificates *httpauth.Cer
 			return fmt.Errorf("blinding_secret_file lacks the secret %s, without which a retry of its payouts gets no receipt", known.ID)
 		}
 	}
+	useTokens, err := handler.callers.approvers.loadTokens()
+	if err != nil {
+		return err
+	}
 	if err := certificates.LoadCertificate(); err != nil {
 		return err
+	}
+	for _, useToken := range useTokens {
+		useToken()
 	}
 	handler.callers.setTokens(callerTokens)
 	handler.blindingSecrets.Store(&secrets)

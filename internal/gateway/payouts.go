@@ -100,9 +100,11 @@ func (h *Handler) servePayouts(c *call) error {
 	visitConcurrently(payouts, func(p *privatePayout) bool { return p.isUnanswered() && (p.objection != nil || p.replacesID != "") },
 		func(p *privatePayout) { c.checkPayout(ctx, p, firstMessages[p.replacesID]) })
 	if unanswered := selectPayouts(payouts, (*privatePayout).isUnanswered); len(unanswered) > 0 {
-		if err := c.signPayouts(ctx, unanswered); err != nil {
+		signed, err := c.signer.signPrivate(ctx, unanswered)
+		if err != nil {
 			return err
 		}
+		setResults(unanswered, signed)
 		c.recordLatency(len(unanswered))
 		c.resolveConflicts(ctx, unanswered, secrets[1:])
 	}
@@ -184,16 +186,19 @@ func (c *call) checkPayout(ctx context.Context, p *privatePayout, firstMessage [
 	}
 }
 
-func (c *call) signPayouts(ctx context.Context, payouts []*privatePayout) error {
+func listRequests(payouts []*privatePayout) []client.Request {
 	requests := make([]client.Request, len(payouts))
 	for i, p := range payouts {
 		requests[i] = p.Request
 	}
-	results, err := c.signer.SignBatch(ctx, requests)
+	return requests
+}
+
+// setResults takes no result or one for each payout.
+func setResults(payouts []*privatePayout, results []client.Result) {
 	for i := range results {
 		payouts[i].result = results[i]
 	}
-	return err
 }
 
 // resolveConflicts sends each conflicting payout under each earlier secret. Its ID is logged,
@@ -204,7 +209,8 @@ func (c *call) resolveConflicts(ctx context.Context, payouts []*privatePayout, e
 		for _, p := range payouts {
 			_ = p.buildMessage(p.parseMessage(), &earlierSecrets[i]) // Only the hash and the secret's ID change.
 		}
-		err := c.signPayouts(ctx, payouts)
+		results, err := c.signer.SignBatch(ctx, listRequests(payouts))
+		setResults(payouts, results)
 		for _, p := range payouts {
 			if problem := cmp.Or(client.AsError(err), p.result.Err); problem != nil && (err != nil || problem.IsRetryable()) {
 				p.result = newRetryResult("the attempt with an earlier blinding secret", problem)

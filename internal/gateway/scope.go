@@ -13,8 +13,9 @@ import (
 // scopedSigner is the only Signer that a route has. It passes on no request outside its token's
 // keys and prefix, and returns no receipt or message of another key.
 type scopedSigner struct {
-	unscoped Signer
-	token    *tokens.Token
+	unscoped  Signer
+	approvers *approverTable
+	token     *tokens.Token
 	// recordRefusal counts and logs each refusal.
 	recordRefusal func(reason error)
 }
@@ -55,17 +56,35 @@ func (s *scopedSigner) Sign(ctx context.Context, request client.Request) (*recei
 	if problem := s.checkRequest(&request); problem != nil {
 		return nil, problem
 	}
-	signed, err := s.unscoped.Sign(ctx, request)
-	return signed, s.hideOtherKey(err)
+	if s.approvers == nil {
+		signed, err := s.unscoped.Sign(ctx, request)
+		return signed, s.hideOtherKey(err)
+	}
+	results, err := s.hideOtherKeys(s.approvers.signBatch(ctx, s.unscoped, []client.Request{request}, nil))
+	if err != nil {
+		return nil, err
+	}
+	return results[0].Unpack()
 }
 
 func (s *scopedSigner) SignBatch(ctx context.Context, requests []client.Request) ([]client.Result, error) {
-	if !s.token.IsRestricted() {
-		return s.unscoped.SignBatch(ctx, requests)
+	signPermitted := func(ctx context.Context, permitted []client.Request) ([]client.Result, error) {
+		return s.approvers.signBatch(ctx, s.unscoped, permitted, nil)
 	}
-	results, err := forwardPermitted(ctx, requests, s.unscoped.SignBatch, func(request *client.Request) client.Result {
+	if !s.token.IsRestricted() {
+		return signPermitted(ctx, requests)
+	}
+	return s.hideOtherKeys(forwardPermitted(ctx, requests, signPermitted, func(request *client.Request) client.Result {
 		return client.Result{Err: s.checkRequest(request)}
-	})
+	}))
+}
+
+// signPrivate is SignBatch, but lets approval services see the instructions. Each payout must have passed checkRequest.
+func (s *scopedSigner) signPrivate(ctx context.Context, payouts []*privatePayout) ([]client.Result, error) {
+	return s.hideOtherKeys(s.approvers.signBatch(ctx, s.unscoped, listRequests(payouts), payouts))
+}
+
+func (s *scopedSigner) hideOtherKeys(results []client.Result, err error) ([]client.Result, error) {
 	for i, result := range results {
 		if result.Err != nil {
 			results[i].Err = client.AsError(s.hideOtherKey(result.Err))

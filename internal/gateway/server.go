@@ -81,6 +81,9 @@ func Run(ctx context.Context, configuration *config.Gateway, logger *slog.Logger
 	defer signer.Close()
 	handler := NewHandler(signer, configuration.Token, registry)
 	handler.clusterID, handler.callers.logger = genesis.ClusterID(), logger
+	if handler.callers.approvers, err = newApproverTable(configuration.Approvers, registry, logger); err != nil {
+		return err
+	}
 	handler.callers.setTokens(callerTokens)
 	handler.blindingSecrets.Store(&configuration.BlindingSecrets)
 	process.HandleHangup(ctx, func() {

@@ -42,14 +42,15 @@ func (m *Manifest) AddSubmitters(ctx context.Context, count int) (submitters []S
 		for _, added := range part {
 			operations = append(operations, governance.AddSubmitter(added.ID, added.Key.Public().(ed25519.PublicKey)), governance.GrantKeys(added.ID, keys))
 		}
-		if err := m.submitOperations(ctx, operations); err != nil {
+		if err := m.SubmitOperations(ctx, operations...); err != nil {
 			return nil, fmt.Errorf("add submitter %q: %w", part[0].ID, err)
 		}
 	}
 	return submitters, nil
 }
 
-func (m *Manifest) submitOperations(ctx context.Context, operations []governance.Operation) error {
+// SubmitOperations applies operations at the running network, by a vote of all its operators.
+func (m *Manifest) SubmitOperations(ctx context.Context, operations ...governance.Operation) error {
 	genesis, err := config.LoadFile(m.GenesisFile, config.ParseGenesis)
 	if err != nil {
 		return err
