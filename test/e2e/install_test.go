@@ -67,6 +67,9 @@ func checkDemo(t *testing.T, binary string) {
 	if !strings.Contains(output, "receipts are valid") || !strings.Contains(output, "is sound") || !strings.Contains(output, "ledger/batches/1.jsonl") {
 		t.Errorf("%s demo does not report its verification, audit and batch:\n%s", binary, output)
 	}
+	if !strings.Contains(output, "1 signed, 11 already signed") {
+		t.Errorf("%s demo does not sign the approved payout:\n%s", binary, output)
+	}
 	if remaining, err := os.ReadDir(directory); err != nil || len(remaining) > 0 {
 		t.Errorf("%s demo left %v, %v", binary, remaining, err)
 	}
