@@ -29,11 +29,22 @@ func hasCollectorSettings() bool { return os.Getenv("GOGC") != "" || os.Getenv("
 // delays garbage collection while the caller keeps it alive. With one goroutine
 // for each call, every collection scans thousands of stacks, however small the
 // heap. Unlike a higher GOGC, a ballast does not multiply the peak of a large heap.
-func allocateBallast() []byte {
+func allocateBallast() [][]byte {
 	if hasCollectorSettings() {
 		return nil
 	}
-	return make([]byte, ballastSize)
+	return allocateUntouched(ballastSize)
+}
+
+// allocateUntouched allocates byteCount bytes in pieces. The runtime clears the whole of an
+// allocation that overlaps a page that it has used before, which makes all of it resident.
+func allocateUntouched(byteCount int) [][]byte {
+	const pieceSize = 4 << 20
+	pieces := make([][]byte, byteCount/pieceSize)
+	for i := range pieces {
+		pieces[i] = make([]byte, pieceSize)
+	}
+	return pieces
 }
 
 const (
@@ -45,12 +56,13 @@ const (
 
 // configureReplicaCollector starts a collection when the heap has grown by replicaMinHeapGrowth plus
 // replicaGCPercent of the live heap. The caller keeps the result alive.
-func configureReplicaCollector() []byte {
+func configureReplicaCollector() [][]byte {
 	if hasCollectorSettings() {
 		return nil
 	}
-	debug.SetGCPercent(replicaGCPercent)
-	return make([]byte, replicaMinHeapGrowth*100/replicaGCPercent)
+	debug.SetGCPercent(-1) // Collections between the pieces would free pages, and delay the start.
+	defer debug.SetGCPercent(replicaGCPercent)
+	return allocateUntouched(replicaMinHeapGrowth * 100 / replicaGCPercent)
 }
 
 // maintainMemoryLimit sets the runtime's soft memory limit to limit until ctx ends. It raises that
