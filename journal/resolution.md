@@ -78,6 +78,9 @@ I did not find out why. The first envelope is then ordered as well, and the part
 The credits take twenty times the duration of the intake for the delay of busy processors. Once intake waited for the search, 8 ms of disk reads would have counted as saturation and shrunk the grants. I noticed that by reading,
 and did not measure it. The wait now counts as commit time.
 
+A peer compares the root at S before it answers, and that root needs the chunk of the last entry. A backfill from peers can take longer than the local retention, after which no peer would have answered the joiner.
+I found that by reading, too. A peer now holds that chunk once it is leaving.
+
 A replay prepares eight blocks ahead. The record of a retry could so list an entry that the replay had not appended yet, and `custody store check` failed on a healthy store. No unit test had a request and its retry
 in neighbouring blocks; the joiner's test on real processes found it. Such a record is now cut at the current size.
 

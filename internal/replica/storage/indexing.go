@@ -46,6 +46,7 @@ type requestIndex struct {
 	completed    chan struct{}
 	probePermits chan struct{}
 	resolutions  *resolutionTable
+	prefixRoots  prefixRoots
 	// fetchAnswer is Options.FetchAnswer.
 	fetchAnswer func(context.Context, matches.Query) (matches.Answer, error)
 	// canonicalKeysBegin is the index after the rules entry of block version 5, or 0 while there is none.

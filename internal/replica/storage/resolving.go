@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
@@ -16,6 +17,12 @@ import (
 // OldEntryAge is the age from which an entry is old for an envelope, measured at the envelope's
 // not_after. So all parties agree on it. None deletes a younger chunk.
 const OldEntryAge = 24 * time.Hour
+
+const (
+	maxPrefixRoots = 1024
+	// prefixTimeout bounds the fetch of the chunk that the root of a prefix needs.
+	prefixTimeout = 2 * time.Second
+)
 
 // ProbeState is the progress of a probe. The zero value is a resolved one without old entries.
 type ProbeState struct {
@@ -125,8 +132,44 @@ func (x *requestIndex) HasIndexedPrefix(prefix matches.Prefix) bool {
 	if !x.isIndexCompleted() || prefix.Size == 0 || prefix.Size > x.log.GetSize() {
 		return false
 	}
-	root, err := x.log.ReadSubtreeHash(0, prefix.Size)
+	root, err := x.readPrefixRoot(prefix.Size)
 	return err == nil && root == prefix.Root
+}
+
+// prefixRoots caches the roots of the sizes whose last chunk is not retained.
+type prefixRoots struct {
+	mutex  sync.Mutex
+	bySize map[uint64][32]byte
+}
+
+// readPrefixRoot needs the chunk of the last entry. A joiner can ask for longer than the local retention, so
+// that chunk is held once it is leaving, and the answers then depend on no archive.
+func (x *requestIndex) readPrefixRoot(size uint64) (root [32]byte, err error) {
+	if x.log.isEntryHeldLocally(size - 1) {
+		return x.log.ReadSubtreeHash(0, size)
+	}
+	cache := &x.prefixRoots
+	cache.mutex.Lock()
+	root, isCached := cache.bySize[size]
+	cache.mutex.Unlock()
+	if isCached {
+		return root, nil
+	}
+	ctx, cancel := context.WithTimeout(x.ctx, prefixTimeout)
+	defer cancel()
+	if err := x.log.HoldEntries(ctx, []uint64{size - 1}, 0, ReachIntake); err != nil {
+		return root, err
+	}
+	if root, err = x.log.ReadSubtreeHash(0, size); err != nil {
+		return root, err
+	}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cache.bySize == nil || len(cache.bySize) == maxPrefixRoots {
+		cache.bySize = make(map[uint64][32]byte)
+	}
+	cache.bySize[size] = root
+	return root, nil
 }
 
 // AnswerFromProbe answers question from the probe of its envelope, whose entries it reads with reach. It first

@@ -32,7 +32,9 @@ func newJoinerFixture(t *testing.T) *joinerFixture {
 		entries = append(entries, newRequestEntry(fmt.Sprint("id-", number)))
 	}
 	entries = append(entries, newRequestEntry("last"))
-	f := &joinerFixture{t: t, peer: openTestStore(t, t.TempDir()), indexes: map[string]uint64{}}
+	peerLimits := testLimits
+	peerLimits.logSegmentSize = chunksPerIDList
+	f := &joinerFixture{t: t, peer: openTestStoreWithLimits(t, t.TempDir(), nil, peerLimits), indexes: map[string]uint64{}}
 	directory := t.TempDir()
 	source := openTestStore(t, directory)
 	f.appendBlock([]*Store{f.peer, source}, entries...)
@@ -197,6 +199,38 @@ func TestEveryAnswerIsFirstHand(t *testing.T) {
 	if record := f.joiner.ReadResolutions(block); record == nil || f.joiner.AnswerFromRecord(record, question).IsKnown {
 		t.Errorf("the former joiner answers from the record %v, which rests on answers", record)
 	}
+}
+
+// A joiner can need days for its backfill, in which its peers delete the chunk that ends its prefix.
+func TestPeerAnswersAfterDeletingTheEndOfThePrefix(t *testing.T) {
+	f := newJoinerFixture(t)
+	ids := convertIDs("unused")
+	question := f.getQuestion(f.joiner.ProbeRequests(ids))
+	segmentSize := f.peer.limits.countSegmentEntries()
+	segment := question.Prefix.Size / segmentSize
+	var later []Entry
+	for number := range segmentSize + 10*fanOut {
+		later = append(later, newRequestEntry(fmt.Sprint("later-", number)))
+	}
+	f.logEntries(later...)
+	f.peer.GetTreeHead()
+	requireAnswer := func(stage string) {
+		// These reads displace the chunk from the caches.
+		for index := (segment + 1) * segmentSize; index < f.peer.GetSize(); index += fanOut {
+			_, _ = f.peer.ReadEntry(index)
+		}
+		if !f.peer.AnswerFromProbe(t.Context(), f.peer.ProbeRequests(ids), question, ReachLocal).IsKnown {
+			t.Fatalf("the peer has no answer %s", stage)
+		}
+	}
+	leaving := *f.peer.catalog.current.Load()
+	leaving.LeavingCount = segment + 1
+	f.peer.catalog.current.Store(&leaving)
+	requireAnswer("while the chunk is leaving")
+	assert.RequireNoError(t, errors.Join(f.peer.syncLog(), f.peer.tree.tables[0].RemoveSegment(segment)))
+	requireAnswer("without the chunk")
+	clear(f.peer.prefixRoots.bySize)
+	requireAnswer("after a restart")
 }
 
 func TestRecordAnswersOnlyForWhatWasSearched(t *testing.T) {
