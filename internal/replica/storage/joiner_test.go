@@ -93,7 +93,7 @@ func (c *testChain) waitForCompleteStore(t *testing.T, store *Store, height uint
 	waitUntil(t, func() error {
 		assert.RequireNoError(t, store.Err())
 		if _, err := os.Stat(store.getRecentIndexPath()); !errors.Is(err, fs.ErrNotExist) || !store.GetStatus().IsComplete {
-			return fmt.Errorf("the status is %+v, and the recent index has error %v", store.GetStatus(), err)
+			return fmt.Errorf("the status is %+v, and the recent index exists: %t", store.GetStatus(), err == nil)
 		}
 		return nil
 	})
