@@ -13,6 +13,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/cluster"
 	"github.com/purlane/custody/test/suite"
@@ -28,6 +29,8 @@ type script struct {
 	RetryTimeout       float64  `json:"retry_timeout"`
 	MaxPendingRequests int      `json:"max_pending_requests"`
 	Calls              []call   `json:"calls"`
+
+	Approvals []*client.Approval `json:"approvals,omitempty"`
 }
 
 type call struct {

@@ -27,6 +27,8 @@ class CustodyClient:
     url is the gateway, or several gateways of one submitter. token is the content of the gateway's token file.
     Without a verifier, the client trusts the gateway's verification. No attempt starts more than retry_timeout
     seconds after the call. The two maximums apply to each method, and a request beyond the second gets "overloaded".
+    approvals has the parsed contents of up to 16 approval files. Each signing call carries them all, so use one
+    client for each approved batch.
     """
 
     def __init__(
@@ -35,6 +37,7 @@ class CustodyClient:
         token: str,
         *,
         verifier: Verifier | None = None,
+        approvals: Sequence[Mapping[str, object]] = (),
         tls_context: ssl.SSLContext | None = None,
         retry_timeout: float = 30,
         max_concurrent_calls: int = 16,
@@ -44,10 +47,11 @@ class CustodyClient:
         if not (retry_timeout > 0 and max_concurrent_calls > 0 and max_pending_requests > 0):
             raise ValueError(f"expected positive limits, got {options}")
         transport = Transport([url] if isinstance(url, str) else url, token, tls_context)
+        approvals_member = f',"approvals":{json.dumps(list(approvals))}' if approvals else ""
 
-        def create_batcher(path: str, list_name: str, result_name: str) -> Batcher[Result]:
+        def create_batcher(path: str, list_name: str, result_name: str, other_members: str = "") -> Batcher[Result]:
             def send_batch(requests: list[str]) -> list[Result | CustodyError]:
-                response = transport.send_call(path, f'{{"{list_name}":[{",".join(requests)}]}}')
+                response = transport.send_call(path, f'{{"{list_name}":[{",".join(requests)}]{other_members}}}')
                 results = cast(dict[str, list[dict[str, Result]]], response)["results"]
                 if len(results) != len(requests):
                     raise CustodyError("unavailable", f"the response has {len(results)} results, expected {len(requests)}")
@@ -56,8 +60,8 @@ class CustodyClient:
             return Batcher(options, True, send_batch)
 
         self._verifier = verifier
-        self._payouts: Batcher[Receipt] = create_batcher("/v1/payouts", "payouts", "receipt")
-        self._messages: Batcher[Receipt] = create_batcher("/v1/sign-batch", "requests", "receipt")
+        self._payouts: Batcher[Receipt] = create_batcher("/v1/payouts", "payouts", "receipt", approvals_member)
+        self._messages: Batcher[Receipt] = create_batcher("/v1/sign-batch", "requests", "receipt", approvals_member)
         self._keys: Batcher[Key] = create_batcher("/v1/keys", "key_ids", "key")
         single = replace(options, max_batch_size=1)
         self._lookups = Batcher[Receipt](single, False, lambda paths: [cast(Receipt, transport.send_call(f"/v1/receipts/{paths[0]}"))])

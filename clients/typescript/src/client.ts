@@ -2,7 +2,7 @@ import { encodeBase64 } from "../../../examples/receipt-verifier.mjs";
 import { Batcher, type BatcherOptions } from "./batcher.js";
 import { CustodyError } from "./errors.js";
 import { parseProblem, type Problem, Transport } from "./transport.js";
-import type { Cancellation, CancelResult, Key, Payout, Receipt } from "./types.js";
+import type { Approval, Cancellation, CancelResult, Key, Payout, Receipt } from "./types.js";
 import type { Verifier } from "./verifier.js";
 
 export interface ClientOptions {
@@ -12,6 +12,8 @@ export interface ClientOptions {
   token: string;
   /** Verifies each answer. Without it, the client trusts the gateway's verification. */
   verifier?: Verifier;
+  /** The parsed contents of up to 16 approval files. Each signing call carries them all, so use one client for each approved batch. */
+  approvals?: readonly Approval[];
   /** No attempt starts later than this after the call. The default is 30,000. */
   retryTimeoutMS?: number;
   /** The number of HTTP calls in progress for each method. The default is 16. */
@@ -44,20 +46,21 @@ export class CustodyClient {
   private readonly lookups: Batcher<Receipt>;
   private readonly cancellations: Batcher<CancelResult>;
 
-  constructor({ url, token, verifier, retryTimeoutMS = 30_000, maxConcurrentCalls = 16, maxPendingRequests = 100_000 }: ClientOptions) {
+  constructor({ url, token, verifier, approvals = [], retryTimeoutMS = 30_000, maxConcurrentCalls = 16, maxPendingRequests = 100_000 }: ClientOptions) {
     for (const [name, value] of Object.entries({ retryTimeoutMS, maxConcurrentCalls, maxPendingRequests })) {
       if (!(value >= 1)) throw new RangeError(`${name} is ${value}, expected at least 1`);
     }
     const transport = new Transport(typeof url === "string" ? [url] : url, token);
     const options: BatcherOptions = { maxBatchSize, retryTimeoutMS, maxConcurrentCalls, maxPendingRequests };
-    const createBatcher = <Result>(path: string, listName: string, resultName: string) => new Batcher<Result>(options, true, async (requests) => {
-      const { results } = await transport.sendCall<{ results: ({ error?: Problem } & Record<string, Result>)[] }>(path, `{"${listName}":[${requests.join()}]}`);
+    const approvalsMember = approvals.length > 0 ? `,"approvals":${JSON.stringify(approvals)}` : "";
+    const createBatcher = <Result>(path: string, listName: string, resultName: string, otherMembers = "") => new Batcher<Result>(options, true, async (requests) => {
+      const { results } = await transport.sendCall<{ results: ({ error?: Problem } & Record<string, Result>)[] }>(path, `{"${listName}":[${requests.join()}]${otherMembers}}`);
       if (results.length !== requests.length) throw new Error(`the response has ${results.length} results, expected ${requests.length}`);
       return results.map((result) => result[resultName] ?? parseProblem(result.error, "a result is malformed"));
     });
     this.verifier = verifier;
-    this.payouts = createBatcher("/v1/payouts", "payouts", "receipt");
-    this.messages = createBatcher("/v1/sign-batch", "requests", "receipt");
+    this.payouts = createBatcher("/v1/payouts", "payouts", "receipt", approvalsMember);
+    this.messages = createBatcher("/v1/sign-batch", "requests", "receipt", approvalsMember);
     this.keys = createBatcher("/v1/keys", "key_ids", "key");
     this.lookups = new Batcher({ ...options, maxBatchSize: 1 }, false, async ([path]) => [await transport.sendCall<Receipt>(`/v1/receipts/${path}`)]);
     this.cancellations = new Batcher({ ...options, maxBatchSize: 1 }, true, async ([body]) => [await transport.sendCall<CancelResult>("/v1/cancel", body)]);

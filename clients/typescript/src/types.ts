@@ -47,6 +47,19 @@ export interface Cancellation {
 /** Has the receipt if the request was logged before its cancellation. */
 export type CancelResult = { cancellation: Cancellation; receipt?: undefined } | { receipt: Receipt; cancellation?: undefined };
 
+/** The content of a file of `custody approve-payouts`. */
+export interface Approval {
+  version: 1;
+  cluster_id: string;
+  approver: string;
+  expires_at: string;
+  payout_count: number;
+  signature: string;
+  ranges: [number, number][];
+  leaves: string;
+  proof?: string;
+}
+
 /** A derived key, with the log entry that activated it. */
 export interface Key {
   key_id: string;

@@ -7,6 +7,7 @@ const client = new CustodyClient({
   url: script.urls,
   token: script.token,
   verifier: script.policy ? await Verifier.parsePolicy(script.policy) : undefined,
+  approvals: script.approvals,
   retryTimeoutMS: 1000 * script.retry_timeout,
   maxPendingRequests: script.max_pending_requests,
 });

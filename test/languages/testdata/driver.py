@@ -11,6 +11,7 @@ client = CustodyClient(
     script["urls"],
     script["token"],
     verifier=Verifier(script["policy"]) if script["policy"] else None,
+    approvals=script.get("approvals", ()),
     retry_timeout=script["retry_timeout"],
     max_pending_requests=script["max_pending_requests"],
 )

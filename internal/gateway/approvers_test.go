@@ -1,0 +1,163 @@
+package gateway
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/approval"
+	"github.com/purlane/custody/internal/approver"
+	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/gateway/tokens"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
+)
+
+// The behaviours of a stub of an approval service.
+const (
+	serviceApproves = "approves"
+	serviceRefuses  = "refuses"
+	serviceFails    = "fails"
+	serviceHangs    = "hangs"
+)
+
+// quorumSigner needs quorum approvals for each request ID that starts with new.
+type quorumSigner struct {
+	echoSigner
+	quorum, callCount, failingCall int
+}
+
+func (s *quorumSigner) SignBatch(ctx context.Context, requests []client.Request) ([]client.Result, error) {
+	if s.callCount++; s.callCount == s.failingCall {
+		return nil, client.Errorf(client.CodeOverloaded, "this call sent nothing")
+	}
+	results, err := s.echoSigner.SignBatch(ctx, requests)
+	for i, request := range requests {
+		covering := slices.DeleteFunc(slices.Clone(request.Approvals), func(a *client.Approval) bool { return !a.CoversMessage(request.Message) })
+		if strings.HasPrefix(request.RequestID, "new") && len(covering) < s.quorum {
+			results[i] = client.Result{Err: client.Errorf(client.CodeApprovalRequired, "max-amount")}
+		}
+	}
+	return results, err
+}
+
+func approveMessage(message []byte) *client.Approval {
+	tree := assert.RequireValue(approval.NewTree([][32]byte{approval.HashMessage(message)}))
+	return approval.Sign(ed25519.NewKeyFromSeed(make([]byte, 32)), protocol.Digest{}, time.Now().Add(time.Hour), tree)
+}
+
+// startServices returns a rule that asks above 1.00 EUR for key-0. Each stub takes one payout in a call.
+func startServices(t *testing.T, quorum int, timeout time.Duration, behaviours ...string) (table *approverTable, askedCount *atomic.Int64) {
+	rule := config.ApproverRule{Keys: []string{"key-0"}, AskAbove: map[string]string{"EUR": "1"}, Quorum: quorum, Timeout: timeout}
+	tokenPath, askedCount := filepath.Join(t.TempDir(), "token"), new(atomic.Int64)
+	assert.RequireNoError(t, os.WriteFile(tokenPath, []byte("token-of-the-approval-service"), 0o600))
+	for _, behaviour := range behaviours {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			var request struct{ Payouts []approver.Payout }
+			_ = json.NewDecoder(r.Body).Decode(&request)
+			askedCount.Add(int64(len(request.Payouts)))
+			switch behaviour {
+			case serviceApproves:
+				_ = json.NewEncoder(w).Encode(map[string]any{"approved": []int{0}, "approval": approveMessage(request.Payouts[0].Message)})
+			case serviceRefuses:
+				_, _ = w.Write([]byte(`{"refusals":[{"position":0,"reason":"not listed"}]}`))
+			case serviceFails:
+				w.WriteHeader(http.StatusBadGateway)
+			case serviceHangs:
+				<-t.Context().Done()
+			}
+		}))
+		t.Cleanup(server.Close)
+		rule.Services = append(rule.Services, config.RemoteServer{URL: server.URL, TokenFile: tokenPath})
+	}
+	return assert.RequireValue(newApproverTable([]config.ApproverRule{rule}, nil, discardLogger)), askedCount
+}
+
+func buildEuroRequest(requestID, keyID string, minorUnits uint64) client.Request {
+	payout := receipt.Payout{RequestID: requestID, KeyID: keyID, Amount: receipt.Amount{Currency: receipt.Currency{'E', 'U', 'R'}, MinorUnits: minorUnits}, Beneficiary: "Ada"}
+	return client.Request{RequestID: requestID, KeyID: keyID, Message: assert.RequireValue(payout.BuildMessage())}
+}
+
+func TestOnlyThePartiesRefuseAPayout(t *testing.T) {
+	const neverReached = time.Hour
+	large, small, logged := buildEuroRequest("new", "key-0", 101), buildEuroRequest("new", "key-0", 100), buildEuroRequest("logged", "key-0", 101)
+	approved := large
+	approved.Approvals = []*client.Approval{approveMessage(small.Message), approveMessage(large.Message)}
+	for name, c := range map[string]struct {
+		request       client.Request
+		services      string
+		quorum        int
+		signer        quorumSigner
+		timeout       time.Duration
+		expectedError string
+		expectedCalls int
+	}{
+		"above the bound":            {large, "approves", 1, quorumSigner{quorum: 1}, neverReached, "", 1},
+		"daily total":                {small, "approves hangs", 1, quorumSigner{quorum: 1}, neverReached, "", 2},
+		"needs none":                 {small, "hangs", 1, quorumSigner{}, neverReached, "", 1},
+		"other key":                  {buildEuroRequest("new", "key-1", 101), "hangs", 1, quorumSigner{quorum: 1}, neverReached, "approval_required: max-amount", 1},
+		"approved by a person":       {approved, "hangs", 1, quorumSigner{quorum: 1}, neverReached, "", 1},
+		"person and service":         {approved, "approves", 1, quorumSigner{quorum: 2}, neverReached, "", 2},
+		"two of three":               {large, "hangs approves approves", 2, quorumSigner{quorum: 2}, neverReached, "", 1},
+		"quorum is set too low":      {large, "approves approves", 1, quorumSigner{quorum: 2}, neverReached, "", 2},
+		"refused":                    {large, "refuses", 1, quorumSigner{quorum: 1}, neverReached, `approval_required: max-amount; the approval service`, 1},
+		"refusal prevents quorum":    {large, "refuses fails", 2, quorumSigner{quorum: 2}, neverReached, "approval_required", 1},
+		"failure prevents quorum":    {large, "refuses fails", 1, quorumSigner{quorum: 1}, neverReached, "unavailable", 1},
+		"timeout":                    {large, "hangs", 1, quorumSigner{quorum: 1}, 20 * time.Millisecond, "unavailable", 1},
+		"logged, service refuses":    {logged, "refuses", 1, quorumSigner{quorum: 1}, neverReached, "", 1},
+		"logged, service hangs":      {logged, "hangs", 1, quorumSigner{quorum: 1}, 20 * time.Millisecond, "", 1},
+		"second round is overloaded": {small, "approves", 1, quorumSigner{quorum: 1, failingCall: 2}, neverReached, "unavailable", 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			table, _ := startServices(t, c.quorum, c.timeout, strings.Fields(c.services)...)
+			startedAt := time.Now()
+			results, err := table.signBatch(t.Context(), &c.signer, []client.Request{buildEuroRequest("other", "key-0", 1), c.request}, nil)
+			assert.RequireNoError(t, err)
+			if _, err := results[1].Unpack(); c.expectedError == "" {
+				assert.RequireNoError(t, err)
+			} else if err == nil || !strings.HasPrefix(err.Error(), c.expectedError) {
+				t.Errorf("error is %v, expected %s", err, c.expectedError)
+			}
+			if results[0].Err != nil || c.signer.callCount != c.expectedCalls {
+				t.Errorf("the other payout has the error %v; got %d rounds, expected %d", results[0].Err, c.signer.callCount, c.expectedCalls)
+			}
+			if time.Since(startedAt) >= client.CallTimeout {
+				t.Error("the call has waited for a service that it does not need")
+			}
+		})
+	}
+}
+
+func TestNoServiceHearsOfARequestOutsideTheScope(t *testing.T) {
+	s := startServer(t, &quorumSigner{quorum: 1})
+	s.setSecrets(firstSecret)
+	table, askedCount := startServices(t, 1, time.Minute, serviceApproves)
+	s.handler.callers.approvers = table
+	bearer := s.installToken(config.ScopedToken{Routes: []string{string(tokens.RoutesPay)}, Keys: []string{"key-0"}, RequestIDPrefix: "new/"})
+	formatBody := func(requestID string) string {
+		return formatRequest(requestID, "key-0", buildEuroRequest(requestID, "key-0", 101).Message)
+	}
+	for _, call := range [][3]string{
+		{"/v1/sign", formatBody("new-1"), "forbidden"}, {"/v1/sign", formatBody("new/1"), "ok"},
+		{"/v1/sign-batch", wrapBatch(formatBody("new-1"), formatBody("new/1")), "forbidden ok"},
+		{"/v1/payouts", wrapPayouts(formatPayout("new-1"), formatPayout("new/1")), "forbidden ok"},
+	} {
+		if codes := s.sendRequest(http.MethodPost, call[0], bearer, strings.NewReader(call[1])).listCodes(); codes != call[2] {
+			t.Errorf("%s: codes are %s, expected %s", call[0], codes, call[2])
+		}
+	}
+	if askedCount.Load() != 3 {
+		t.Errorf("the service was asked about %d payouts, expected the 3 within the scope", askedCount.Load())
+	}
+}
