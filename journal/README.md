@@ -50,6 +50,8 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [What a payout file says, but does not sign](payout-file-rules.md)
 - [Profiles, and rules instead of cases for payout files](payout-profiles.md)
 - [Payouts that the parties cannot read](private-payouts.md)
+- [The approval service, and the review of a file](approval-service.md)
+- [Scoped tokens](scoped-tokens.md)
 - [ISO 20022 in and out](iso20022.md)
 - [Clients in TypeScript and Python](language-clients.md)
 - [Paying once: the bank's ledger](paying-once.md)

@@ -190,6 +190,21 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} answers {{ $labels.code }}."
           runbook: no-quorum
+      - alert: CustodyTokenExpires
+        expr: custody_gateway_token_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The token {{ $labels.token }} of {{ $labels.instance }} has less than a week left; replace or delete it."
+      - alert: CustodyApprovalsUndecided
+        expr: increase(custody_gateway_approver_answers_total{outcome="undecided"}[4m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "An approval service of {{ $labels.instance }}, or its endpoint, does not answer."
+      - alert: CustodyApproverReloadFailed
+        expr: custody_approver_reload_failed == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The approval service on {{ $labels.instance }} still uses its earlier allowlist; its log names the cause."
 
   - name: custody-monitor
     rules:

@@ -300,3 +300,27 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: "A signer of a is too old for the active rules.", runbook: reading-custody-status}
+  - interval: 1m
+    input_series:
+      - {series: 'custody_gateway_token_expiry_timestamp_seconds{instance="a", token="support"}', values: 606060x50}
+      - {series: 'custody_gateway_approver_answers_total{instance="a", outcome="undecided"}', values: 0x20 9x30}
+      - {series: 'custody_approver_reload_failed{instance="b"}', values: 0x20 1x30}
+    alert_rule_test:
+      - {alertname: CustodyTokenExpires, eval_time: 20m}
+      - {alertname: CustodyApprovalsUndecided, eval_time: 20m}
+      - {alertname: CustodyApproverReloadFailed, eval_time: 20m}
+      - alertname: CustodyTokenExpires
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: {instance: a, token: support, severity: warning}
+            exp_annotations: {summary: "The token support of a has less than a week left; replace or delete it."}
+      - alertname: CustodyApprovalsUndecided
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: {instance: a, outcome: undecided, severity: critical}
+            exp_annotations: {summary: "An approval service of a, or its endpoint, does not answer."}
+      - alertname: CustodyApproverReloadFailed
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: {instance: b, severity: critical}
+            exp_annotations: {summary: "The approval service on b still uses its earlier allowlist; its log names the cause."}

@@ -9,7 +9,7 @@ import (
 )
 
 func TestUnitsWaitForTheClockAndKeepSecretsOutOfSwap(t *testing.T) {
-	needsClock := regexp.MustCompile(`replica|gateway`)
+	needsClock := regexp.MustCompile(`replica|gateway|approver`)
 	for _, path := range listPages(t, "deploy/systemd/*.service") {
 		patterns := []string{`MemorySwapMax=0`}
 		if needsClock.MatchString(path) {

@@ -1,0 +1,42 @@
+# The approval service, and the review of a file
+
+## The problem
+
+The parties answer `approval_required` only after a round of consensus. The goal was that 12,000 single calls a second, which all need the service, add at most 10 ms to the p99 and a tenth to the parties' CPU time.
+So the gateway must know beforehand which payouts need an approval, and the other payouts must not wait for the service.
+
+## How the gateway knows
+
+| Option | Judgement |
+|---|---|
+| send first, and ask after `approval_required` | Two rounds for each payout. It is the case `SecondRound` below, and remains as the fallback. |
+| ask about every payout | Payouts that need no approval would wait, and would depend on the platform's endpoint. |
+| query each key's allowances | Not built. A query needs an envelope of its own, and the SDK allows 160 a second. |
+| learn a bound for each key from refusals | Not built. Each key's first payout takes two rounds, which with millions of keys is most payouts. No answer says that an approval was unnecessary, so a learned bound must also expire. |
+| a bound in the configuration, `ask_above` | Chosen. A wrong bound costs time and never an answer, and a counter shows it. |
+
+## Only the parties refuse
+
+A retry of a logged payout must get its receipt, even if its account has left the allowlist. A lookup before each refusal would do that, at the price of another mechanism. Instead the gateway sends the payout whatever the services
+have said. The parties look up the ID first, so their answer stands, and only `approval_required` gets the services' reasons. If an undecided service could complete the quorum it becomes `unavailable`.
+
+## One response, two lines
+
+The gateway merges the payouts of many callers into one call. With one response, an endpoint that hangs would delay the allowlisted payouts of other callers by its timeout. So the response is JSON Lines, and the allowlist's approval is flushed first.
+The service merges its own calls to the endpoint with the same code.
+
+## The allowlist
+
+- It is a set of SHA-256 hashes of the key and the destination. Such a map has no pointers, so the garbage collector does not scan a million rows under load. A million IBANs load in 1.8 s on one core (`BenchmarkParseAllowlist`).
+- An account number alone is no destination. A British sort code and an Australian BSB both have six digits, so the clearing system is compared too. A BIC is compared except in SEPA, since outside it a foreign bank could be given a listed IBAN.
+- An unknown column refuses the file, because it might be a status that excludes a row.
+
+## The review of a file
+
+- The request has messages and instructions, and no summary that could be wrong. The reader checks each instruction against its hash, and hashes each message as it adds it up, in one pass.
+- The largest payouts do not reveal a theft in many small ones, so the review also has the largest sums for one destination.
+- The totals come last, so that no amount of text scrolls them away. Every field is quoted, which escapes line breaks and bidirectional controls.
+- For a million private payouts on three cores, one run each: the request took 20 s and has 626 MB. Two reviews took 4.9 s and 5.5 s, with 342 MB and 432 MB of memory. The approval has 43 MB.
+
+## Measurements
+
