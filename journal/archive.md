@@ -59,6 +59,9 @@ Uploading the local file itself would avoid that for intact segments, but then o
 3. Looking for the other timeouts, I found that **a page of a key's chain could never be served:** 1,024 entries that each name the next are a minute of dependent reads. The design had missed that.
    A client whose full page fails now asks for short ones. Asking always would let one faulty party slow every walk a thousandfold. It stays slow, at one entry for two round trips to the bucket unless the key's entries share chunks.
 
+Reading every remaining local read found two that need the chunk at an old tree size. A running replica would have proved its signers' entries under a saved checkpoint whose last chunk it had deleted,
+so no signer could have restarted. And a joiner whose backfill outlasts its peers' `local_retention` would have got no more answers. The relay now drops such a checkpoint, and a peer holds that chunk.
+
 A test of a damaged local catalog showed that the repairer fetched all deleted chunks before the archiver had read the bucket's copy. It now waits for that.
 
 | With 50 ms added to each request of SeaweedFS, and seven parties on the three cores | Result |

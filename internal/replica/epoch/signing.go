@@ -13,6 +13,7 @@ import (
 	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/checkpoint"
 	"github.com/purlane/custody/internal/replica/clientapi"
@@ -59,6 +60,7 @@ func (e *Epoch) runSigning(ctx context.Context) {
 	running.Go(func() { e.collector.Run(ctx) })
 	running.Go(func() { e.coordinator.Run(ctx) })
 	running.Go(func() { e.publisher.Run(ctx) })
+	running.Go(func() { e.refreshSavedCheckpoint(ctx) })
 	for _, party := range protocol.AllParties.ListMembers() {
 		running.Go(func() {
 			e.identity.Maintain(ctx, e.config.Replica.Endpoints[party-1], transport.LaneSigning, e.config.Logger, func(conn *transport.Conn) {
@@ -96,4 +98,16 @@ func (e *Epoch) readEntry(index uint64) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), health.ResponseTimeout)
 	defer cancel()
 	return e.config.Store.NewReader(ctx, storage.ReachIntake).ReadEntry(index)
+}
+
+// savedCheckpointInterval is far below the age from which the archiver deletes an entry.
+const savedCheckpointInterval = time.Hour
+
+// refreshSavedCheckpoint keeps the saved checkpoint usable at the next start, which needs its last entry.
+func (e *Epoch) refreshSavedCheckpoint(ctx context.Context) {
+	for wait.SleepFor(ctx, savedCheckpointInterval) == nil {
+		if cosigned, _ := e.collector.GetCosigned(); cosigned != nil {
+			e.saveCheckpoint(cosigned)
+		}
+	}
 }

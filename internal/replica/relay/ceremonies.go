@@ -83,10 +83,11 @@ func (r *Relay) saveFeedCheckpoint(feed *wire.CeremonyFeed) {
 	}
 }
 
-// isSavedCheckpointCurrent reports whether Config.SavedCheckpoint covers every ceremony entry of the state.
+// isSavedCheckpointCurrent reports whether Config.SavedCheckpoint covers every ceremony entry of the state,
+// and whether the store can still prove them under it: the archiver may have deleted its last entry.
 func (r *Relay) isSavedCheckpointCurrent() bool {
 	saved := r.config.SavedCheckpoint
-	return saved != nil && len(r.config.State.ListCeremonyIndexes(saved.Size, math.MaxUint64)) == 0
+	return saved != nil && len(r.config.State.ListCeremonyIndexes(saved.Size, math.MaxUint64)) == 0 && CheckRoot(r.config.Store, saved) == nil
 }
 
 func (r *Relay) buildFeed(ctx context.Context, request *wire.CeremonyFeedRequest, sentRulesVersion uint8) (*wire.CeremonyFeed, error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
+	"github.com/purlane/custody/internal/replica/matches"
 	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/suite"
 )
@@ -66,12 +67,28 @@ func TestRetryOfDeletedEntryIsResolvedAndHeld(t *testing.T) {
 	assert.CheckErrorText(t, s.CompleteProbe(t.Context(), probe, 1<<40, ReachOwnArchive), "connection refused")
 	s.bucket.setFault(noFault)
 	assert.RequireNoError(t, s.CompleteProbe(t.Context(), probe, 1<<40, ReachOwnArchive))
-	if matches := assert.RequireValue(s.ResolveProbe(probe)); !areMatchesEqual(matches, []Match{{Position: 1, Index: 4000}}) {
-		t.Errorf("the matches are %+v, expected entry 4000", matches)
+	if found := assert.RequireValue(s.ResolveProbe(probe)); !areMatchesEqual(found, []Match{{Position: 1, Index: 4000}}) {
+		t.Errorf("the matches are %+v, expected entry 4000", found)
 	}
 	s.bucket.setFault(failsFault)
 	s.reopen(nil)
 	assert.RequireValue(s.ReadEntry(4000))
+}
+
+func TestJoinerIsAnsweredAfterDeletionOfItsLastEntry(t *testing.T) {
+	t.Parallel()
+	s := newAgedStore(t, getAgedChain())
+	s.reopen(nil)
+	prefix := matches.Prefix{Size: 1001, Root: [32]byte(s.chain.reference.HashAt(1001))}
+	waitUntil(t, func() error {
+		if !s.HasIndexedPrefix(prefix) {
+			return errors.New("the store does not know the root of the prefix")
+		}
+		return nil
+	})
+	if s.HasIndexedPrefix(matches.Prefix{Size: prefix.Size}) {
+		t.Error("the store accepts a prefix with another root")
+	}
 }
 
 func TestTagsExcludeOnlyFalseCandidates(t *testing.T) {
@@ -477,6 +494,7 @@ func TestHangingBucketDelaysOnlyItsOwnReaders(t *testing.T) {
 	s := newAgedStore(t, getAgedChain())
 	s.bucket.setFault(hangsFault)
 	s.reopen(nil)
+	hangingCount := s.bucket.callCount.Load() + int64(cap(s.permits[ReachArchive])+cap(s.permits[ReachPublic]))
 	// A peer's request ends although its read does not.
 	for first := range uint64(2 * cachedExportCount) {
 		if records := s.ExportRecords(RecordRange{Table: TableChunks, First: 20 + first, Count: 1}, 1); records != nil {
@@ -492,8 +510,8 @@ func TestHangingBucketDelaysOnlyItsOwnReaders(t *testing.T) {
 		}()
 	}
 	waitUntil(t, func() error {
-		if len(s.permits[ReachPublic]) < cap(s.permits[ReachPublic]) {
-			return errors.New("a permit is free")
+		if s.bucket.callCount.Load() < hangingCount {
+			return errors.New("a read has not reached the bucket")
 		}
 		return nil
 	})
