@@ -85,7 +85,7 @@ func (c *fakeCluster) countLookups(kind wire.Job_Kind) int {
 
 func TestLookupsWaitWhileLargeMessagesAreBeingSigned(t *testing.T) {
 	isSigning := func(result *wire.JobResult) bool { return result.GetEntries() != nil && len(result.Shares) > 0 }
-	startClusterWithTimeout(t, time.Minute).checkLookupBound(isSigning, wire.Job_KIND_PAYOUTS, max(2<<20/MaxMessageSize, wire.MaxJobMessages))
+	startClusterWithTimeout(t, time.Minute).checkLookupBound(isSigning, wire.Job_KIND_PAYOUTS, max(2<<20/MaxMessageSize, wire.BaseJobMessages))
 }
 
 func TestLookupsWaitWhileLargeMessagesAreBeingRead(t *testing.T) {

@@ -1,12 +1,14 @@
 package coordinator
 
 import (
+	"math"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -55,4 +57,27 @@ func TestPartyThatKeepsClosingPoolsIsSlowedDown(t *testing.T) {
 			t.Errorf("the party's commitments wait for %s, expected %s", pause, expected)
 		}
 	})
+}
+
+func TestTaskSizeFollowsTheSmallestAnnouncement(t *testing.T) {
+	c := New(Config{})
+	for _, test := range []struct {
+		party               protocol.PartyID
+		announced           uint32
+		expectedMaxTaskSize int
+	}{
+		{1, math.MaxUint32, wire.MaxSigningItems},
+		{2, 512, 512},
+		{3, 1, wire.BaseSigningItems},
+		{3, 0, wire.BaseSigningItems},
+		{3, wire.MaxSigningItems, 512},
+	} {
+		if party := &c.links[test.party-1]; party.queues == nil {
+			*party = link{queues: make(map[uint64]*commitmentQueue), poolDepth: wire.MaxPoolDepth}
+		}
+		assert.RequireNoError(t, c.addCommitments(test.party, &wire.NonceCommitments{PoolId: 1, MaxJobItems: test.announced}))
+		if size := c.GetMaxTaskSize(); size != test.expectedMaxTaskSize {
+			t.Errorf("task size is %d after %+v", size, test)
+		}
+	}
 }

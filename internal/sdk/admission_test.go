@@ -311,3 +311,11 @@ func TestTrickleOfReadsIsServedBesideWritesThatFillASmallGrant(t *testing.T) {
 		t.Errorf("got %d reads, %d refusals and a latency of %v, expected 500, none and under 2s", reads.totalAnswerCount, reads.refusalCount, reads.longestLatency)
 	}
 }
+
+func TestColdStartAtTheTargetRateIsNotRefused(t *testing.T) {
+	for clientCount, maxP99 := range map[int]time.Duration{1: 360 * time.Millisecond, 4: 430 * time.Millisecond} {
+		m := newQueueModel(clientCount)
+		m.runWrites(5*time.Second, 100_000, 115_000)
+		requireNoRefusal(t, m, maxP99, clientCount)
+	}
+}

@@ -74,15 +74,22 @@ func (s *submission) waitForNote(head *treeHead) []byte {
 	return note
 }
 
-func (s *submission) getMaxTaskSize() int {
+// getMaxTaskSize allows the larger jobs only under block version 5. Before that, a party
+// can go back to an earlier program, and a task must not depend on the others.
+func (s *submission) getMaxTaskSize(positions []uint32) int {
+	hasLargeJobs := s.engine.readiness.hasActiveRules(protocol.BlockVersion5)
+	hasLargeMessage := func(position uint32) bool {
+		return len(s.items[position].Message)*wire.MaxJobMessages > protocol.MaxMessageSize*wire.BaseJobMessages
+	}
 	switch {
-	case s.kind != protocol.KindRequests:
-		return wire.MaxJobMessages
-	case s.engine.readiness.hasActiveRules(protocol.BlockVersion5):
+	case s.kind == protocol.KindRequests && hasLargeJobs:
 		return s.epoch.coordinator.GetMaxTaskSize()
-	default:
-		// A party can still go back to an earlier program, and a task must not depend on the others.
+	case s.kind == protocol.KindRequests:
 		return wire.BaseSigningItems
+	case hasLargeJobs && !slices.ContainsFunc(positions, hasLargeMessage):
+		return wire.MaxJobMessages
+	default:
+		return wire.BaseJobMessages
 	}
 }
 
@@ -106,7 +113,7 @@ func (s *submission) signPositions(positions []uint32) {
 			}
 		}
 		for holders, known := range positionsByHolders {
-			for part := range splitEvenly(known, s.getMaxTaskSize()) {
+			for part := range splitEvenly(known, s.getMaxTaskSize(known)) {
 				s.workers.Go(func() { s.runSigningTask(part, holders) })
 			}
 		}

@@ -9,8 +9,10 @@ const (
 	MaxSigningItems = 1024
 	// MaxReadItems is the largest number of positions in a Job of KIND_READ.
 	MaxReadItems = 128
-	// MaxJobMessages is the largest number of messages in a Job, whose frame must hold them.
-	MaxJobMessages = 64
+	// A Job's frame holds BaseJobMessages messages of any size. Under block version 5
+	// a Job may have MaxJobMessages, if they take no more bytes than those.
+	BaseJobMessages = 64
+	MaxJobMessages  = MaxReadItems
 	// MaxQueriedKeys is the largest number of key IDs in a KeyQuery.
 	MaxQueriedKeys = 2048
 	// MaxPoolDepth bounds the depth that a connection may request, and the unused
