@@ -87,6 +87,7 @@ in neighbouring blocks; the joiner's test on real processes found it. Such a rec
 ## Tests
 
 The simulation with joiners, two liars, further snapshots, old envelopes and failed archives passed 10,000 schedules with 422,253 proven answers. It fails within the first 20 seeds if two answers suffice, or if an answer's question is not compared.
+If two answers suffice, the joiner of `TestJoinerBesideTwoLiars` diverges. `TestOldEntries` has real processes, deleted chunks and an S3 server that hangs.
 
 | Trap of the design | Test |
 |---|---|

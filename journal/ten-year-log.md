@@ -21,7 +21,7 @@ Request IDs stay arbitrary, exact and permanent.
 | Term | Meaning |
 |---|---|
 | index key | The bytes under which an entry is indexed: its request ID or, for a UUID logged under version 5, the lower-case form with hyphens. |
-| lookup keys | For an envelope: each request ID and each `replaces`, both as its own bytes and, for a UUID, in that form; for a lookup or cancellation, also the other spellings that the store probes for it. A position has up to 9. They depend on the envelope's bytes and on the active rules, which say what a valid `replaces` is. The **keys digest** is the SHA-256 hash of the sorted keys, each with its length. |
+| lookup keys | For an envelope: each request ID and each `replaces`, both as its own bytes and, for a UUID, in that form; for a lookup or cancellation, also the other spellings that the store probes for it. A position has up to 9. They depend on the envelope's bytes and on the program, which says what a valid `replaces` is. The **keys digest** is the SHA-256 hash of the keys, each with its length. |
 | matches | The entries whose index key is one of an envelope's lookup keys. They are all of them, before `selectMatches` chooses one for each ID. `Apply` makes that choice once, on the matches below and above S together. |
 | old entry | One that was logged more than `oldEntryAge`, one day, ago. Every age in this design is in block time. No party deletes a younger chunk. |
 | joiner | A party whose own index does not yet cover the entries below S, the tree size of the snapshot that it has installed. |
@@ -122,7 +122,7 @@ Let M(e, S) be the matches of envelope e below S. A party is faulty if it lies o
 | A peer lists an entry that does not exist or match | The joiner fetches only after three equal answers. If a fetched entry is then no match, three parties are faulty, and it stops as diverged. | three liars |
 | An envelope is in a block, but was not searched | `Apply` searches nothing for an envelope that is repeated, unauthenticated or outside its time, and one that was too early can be applied later. So "not searched" is never "no match": the peer then probes. | an envelope that is too early in one block, and a retry of an old ID in the next |
 | A peer's probe ends below S | All honest peers would omit the same entries. An answer needs a searched size of at least S. | a retry of the last entry below a snapshot that no peer has flushed |
-| S, the indexes or the rules change before `Apply` | A tally belongs to its S and its keys digest, and a probe to its indexes. Any change makes the envelope unresolved, also at an activation. | one ID in two envelopes, on either side of a second snapshot, of the switch and of an activation |
+| S, the indexes or the rules change before `Apply` | A tally belongs to its S and its keys digest. A probe holds facts about a range of the log, and its keys are those of all rules. | one ID in two envelopes, on either side of a second snapshot, of the switch and of an activation |
 | Joiners confirm each other | A joiner does not answer, not even from a resolution record that rests on answers. Every answer is first-hand. | three joiners with two liars: no progress and no wrong entry |
 | The epoch ends | Undecided tallies are dropped with the connections, so votes of two epochs never add up. Decided ones stay true for their S by 1. Blocks of an ended epoch are asked of the current members. | one liar in each of two epochs, and a departed one |
 | Retired keys answer a party that has not seen the switch | A departed party counts in its epoch until all members hold the proof, as for snapshots. The joiner asks only under the snapshot's rule of five connected peers. At the switch it also compares its root with the proof's. | the existing forged-epoch tests, with a joiner |
@@ -253,7 +253,7 @@ The peak needs 106,000 random reads of 4 KiB a second, which one NVMe device ser
 
 | Cost that grows today | Change |
 |---|---|
-| The replay looks up each ID, with up to 14 reads until the filters are loaded. | Each applied block gets a **resolution record** in the record log `resolutions/`: its height and digest, its searched size, a bit for each envelope that says whether it was **searched**, and for each searched envelope its keys digest and its match indexes. The resolver writes it, for all lookup keys, whatever `Apply` has used. A replay searches only the other envelopes, and those with another keys digest. It is not synced, and without it the replay searches or asks again. Records are kept as long as held chunks. |
+| The replay looks up each ID, with up to 14 reads until the filters are loaded. | Each applied block gets a **resolution record** in the table `resolutions/`: its digest, and for each envelope its keys digest, the size up to which it was searched, whether that rests on answers, and its match indexes. A replay searches only the envelopes that the record lacks, and those with another keys digest. It is not synced, and without it the replay searches or asks again. The records of about 20,000 blocks are kept. |
 | The filters load for 9 s at 8 GiB. | They load smallest first, as today. Sizes grow by a factor of five, so after 2 s a lookup reads only two runs. |
 | `/status` examined the file of every segment. | It examines up to 2,048 files, and reports the inventory's last pass for the others. |
 | After each start the inventory reads the slots of every segment, 40 a second, before the party is complete. | It saves the size, inode and modification time of each verified file, and reads only the changed ones. |
