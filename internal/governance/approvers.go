@@ -67,6 +67,10 @@ func (l *ApproverList) validateFields() error {
 	return nil
 }
 
+func (l *ApproverList) isSameList(other ApproverList) bool {
+	return l.Quorum == other.Quorum && slices.Equal(l.Keys, other.Keys)
+}
+
 func (l *ApproverList) isQuorumPossible() bool { return int(l.Quorum) <= len(l.Keys) }
 
 // approverSet is the approvers of one owner, and what they can approve. It is immutable. It has a limit in at least one
@@ -128,7 +132,7 @@ func (t *transaction) changeApprovers(owner string, rules *spendingRules, origin
 	switch {
 	case operation.Kind == KindSetApproverLimits && current == nil:
 		return fmt.Errorf("%s has no approvers of its own", owner)
-	case operation.Kind == KindSetApproverLimits, current != nil && current.Quorum == list.Quorum && slices.Equal(current.Keys, list.Keys):
+	case operation.Kind == KindSetApproverLimits, current != nil && current.isSameList(list):
 		rules.approvers = new(*current)
 	default:
 		// Even an owner's first approvers count as a restriction, since they can replace those of its namespace.

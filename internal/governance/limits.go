@@ -72,6 +72,17 @@ type spendingRules struct {
 	limitsRevision uint64
 }
 
+// shareMemory replaces the parts of r that equal those of other. Thousands of keys have the
+// same rules, and a payout would otherwise miss the cache once for each part.
+func (r *spendingRules) shareMemory(other spendingRules) {
+	if slices.Equal(r.limits, other.limits) {
+		r.limits = other.limits
+	}
+	if r.approvers != nil && other.approvers != nil && r.approvers.isSameList(other.approvers.ApproverList) && slices.Equal(r.approvers.limits, other.approvers.limits) {
+		r.approvers = other.approvers
+	}
+}
+
 func (s limitSet) findLimit(currency receipt.Currency) *activeLimit {
 	if index := slices.IndexFunc(s, func(limit activeLimit) bool { return limit.Currency == currency }); index >= 0 {
 		return &s[index]

@@ -66,6 +66,7 @@ func (t *transaction) setLimit(owner string, limits *limitSet, revision *uint64,
 }
 
 func (t *transaction) changeKeyRules(operation *Operation) error {
+	var previous spendingRules
 	return t.forEachKey(operation.keyIDs, func(ordinal int) error {
 		name, key := t.keyIDs[ordinal], &t.keys[ordinal]
 		// A derived key's first limit ends all of its default ones, which can narrow even if that limit widens.
@@ -73,7 +74,10 @@ func (t *transaction) changeKeyRules(operation *Operation) error {
 			key.limitsRevision = t.getNextRevision(key.limitsRevision)
 		}
 		_, original := t.original.findRestrictions(name)
-		return t.changeRules("key "+name, &key.spendingRules, original, operation)
+		err := t.changeRules("key "+name, &key.spendingRules, original, operation)
+		key.shareMemory(previous)
+		previous = key.spendingRules
+		return err
 	})
 }
 

@@ -325,7 +325,11 @@ func (l *Ledger) ReadRules(input *cryptobyte.String) bool {
 	for _, revision := range l.listLimitsRevisions() {
 		ok = ok && input.ReadUint64(revision)
 	}
-	return ok && (l.rulesVersion < protocol.BlockVersion5 || l.readApprovers(input))
+	ok = ok && (l.rulesVersion < protocol.BlockVersion5 || l.readApprovers(input))
+	for ordinal := 1; ordinal < len(l.keys); ordinal++ {
+		l.keys[ordinal].shareMemory(l.keys[ordinal-1].spendingRules)
+	}
+	return ok
 }
 
 func (l *Ledger) readVoid(input *cryptobyte.String) bool {
