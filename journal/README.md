@@ -120,6 +120,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Tuning and measuring on separate machines](separate-machines.md)
 - [The fast network and many clients, on separate machines](fast-network.md)
 - [The cost of envelopes and blocks](batching.md)
+- [Larger envelopes and jobs, and less wasted signing](client-batch-sizes.md)
 - [The applying stage, and the cost of a block](block-cost.md)
 - [The servers' CPU time for each payout](server-cpu-time.md)
 - [Capacity on one machine](capacity.md)
