@@ -34,6 +34,21 @@ The package comment of `keytable` describes the journal. These decisions shaped 
 The rest of the state changes only with proposals, ceremonies and epochs. Its encoding is kept until one of those, and is made by the goroutine that writes the snapshot. A governance or ceremony envelope
 waits for that goroutine, which needed no copy of the ledger. The ceremony registry changes in each block of a refresh, so it is copied instead.
 
+With 20,000 independent keys, a snapshot stops sequencing for 3 µs, and encoding that rest takes 4 ms in the background, in one run of `BenchmarkMachine`.
+
+## Snapshots by time
+
+`BenchmarkChain` ran two million requests in blocks of 2,048, with 2,000 keys and the block time of 100,000 requests a second. Three rounds alternated on four cores of an idle machine.
+
+| | Requests/s | CPU time for a request |
+|---|--:|--:|
+| Before: the whole state, after each 32,768 entries | 685,000, 732,000, 684,000 | 4.85, 4.69, 5.04 µs |
+| Pages, at the same cadence | 725,000, 730,000, 727,000 | 4.75, 4.75, 4.81 µs |
+| **Pages, and at most one snapshot a second** | 880,000, 919,000, 798,000 | 3.90, 3.68, 4.52 µs |
+
+So the cadence gains 21% by itself, by the medians, and the pages gain nothing measurable with so few keys. The longest time between two applied blocks was 37 to 52 ms in all three. Its cause was not examined.
+A comparison with 30,000 keys timed out while it generated them.
+
 ## The table
 
 `BenchmarkTable` has ten million keys, of which a million scattered ones have signed in each of 97 buckets, or in one. These runs had three cores of a busy host.

@@ -47,9 +47,15 @@ func BenchmarkMachine(b *testing.B) {
 		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*protocol.MaxEnvelopeRequests), "ns/request")
 	}
 
-	b.Run("MarshalSnapshot", func(b *testing.B) {
+	// Only the first stops sequencing at each snapshot. A proposal or ceremony message can wait for the second.
+	b.Run("CaptureSnapshot", func(b *testing.B) {
 		for b.Loop() {
-			b.SetBytes(int64(len(n.MarshalSnapshot().Root)))
+			n.CaptureSnapshot()
+		}
+	})
+	b.Run("MarshalSnapshotAfresh", func(b *testing.B) {
+		for b.Loop() {
+			n.MarshalSnapshotAfresh()
 		}
 	})
 	b.Run("Prepare", func(b *testing.B) {
