@@ -1,6 +1,6 @@
 # The archive, and one read path
 
-This builds packages A, C, F and K of [A log for ten years](ten-year-log.md). The figures are from three cores of a busy virtual machine, and from one run unless three are given.
+This builds packages A, C, F and K of [A log for ten years](ten-year-log.md). The figures are from three cores of a busy virtual machine, and from one run unless more are given.
 
 ## Problem
 
@@ -66,10 +66,10 @@ A test of a damaged local catalog showed that the repairer fetched all deleted c
 
 | With 50 ms added to each request of SeaweedFS, and seven parties on the three cores | Result |
 |---|---|
-| 100 concurrent retries of scattered deleted entries; 100 lookups | 0.6 and 0.8 s; 0.9 and 1.1 s |
-| The audit of 1.05 million deleted entries | 11 s |
-| The longest of sequential fresh payouts, 3 s before and 12 s during a pause of the bucket, without the delay | 30 and 31 ms; 20 and 35 ms |
-| A wiped party until it is complete, without the delay | 2.9 s, with 9 MB from its peers and 12 MB from its archive; the chunks have 73 MB |
+| 100 concurrent retries of scattered deleted entries; 100 lookups | 0.6, 0.8 and 0.6 s; 0.9, 1.1 and 1.0 s |
+| The audit of 1.05 million deleted entries | 11 and 9 s |
+| The longest of sequential fresh payouts, 3 s before and 12 s during a pause of the bucket, without the delay | 30 and 31 ms; 20 and 35 ms; 23 and 66 ms |
+| A wiped party until it is complete, without the delay | 2.9 and 2.5 s, with 9 MB from its peers and 12 MB from its archive; the chunks have 73 MB |
 
 The store's tests start five kinds of fault at each of the bucket's 69 calls, and cut the power at each of 164 syncs. Uploading, reading back and tagging ran at 390,000 entries/s, without blocks.
 
