@@ -31,6 +31,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Key generation](key-generation.md)
 - [Namespaces and derived keys](derived-keys.md)
 - [Namespaces in the clients and tools](namespace-tools.md)
+- [Approvals as a replicated rule](approvals.md)
 - [Answers that three or five parties sign](signed-answers.md)
 - [Nonce safety](nonce-safety.md)
 - [Signing arithmetic](signing-arithmetic.md)
