@@ -40,3 +40,6 @@ The service merges its own calls to the endpoint with the same code.
 
 ## Measurements
 
+`BenchmarkService` in `test/approvers` sends 12,000 single calls a second for 20 s through real processes, with 30 ms between the parties and TLS to the service. In the case `Unneeded` the keys have the same approvers, and every payout is within the owner's limit.
+
+A first attempt on 8 to 11 cores of a machine that other work saturated proved nothing. The p99 of `Unneeded` was 194, 1,879 and 178 ms. That of `Allowlist` was 247 ms once, and two runs had 7,214 and 63,822 misses.

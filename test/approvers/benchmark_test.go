@@ -3,6 +3,7 @@ package approvers
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"regexp"
 	"strconv"
 	"strings"
@@ -72,6 +73,8 @@ func reportLoad(b *testing.B, p *platform, service *devnet.Process) {
 		P99          float64 `json:"p99_ms"`
 		WorstP99     float64 `json:"worst_window_p99_ms"`
 	}
+	// A percentile that is a miss is null, which leaves these values.
+	report.P50, report.P99, report.WorstP99 = math.Inf(1), math.Inf(1), math.Inf(1)
 	if err := json.Unmarshal([]byte(result.Stdout), &report); err != nil || report.WrongCount > 0 {
 		b.Fatalf("%v: %.2000s\n%s", err, result.Stdout, result.Stderr)
 	}
