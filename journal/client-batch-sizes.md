@@ -26,7 +26,7 @@ A prototype had each size as a setting. Three clusters ran side by side, on ten 
 | that, with refills of 1,024 | 28.5, 30.1, 33.3 | 320, 314, 282 | 4.1–4.4 |
 | that with refills of 256, and a gap of 80 ms | 31.3, 30.5, 31.6 | 291, 318, 312 | 4.3–4.8 |
 
-The envelope's size is the one clear gain, at about 1.2 times. Compression and hedges each cost about 5%, which is within the noise of these runs. With AVX-512 on eight cores of a busy host, single runs gave
+The envelope's size is the one clear gain, at about 1.2 times. The effects of compression and hedges are within the noise of these runs. With AVX-512 on eight cores of a busy host, single runs gave
 176 µs, 160 without compression, 157 with envelopes of 2,048, 145 with jobs of 512, 135 with jobs of 1,024 and 157 with jobs of 2,048. The signer's batch check costs 3.0 µs an item in a job of 190, and 2.1 in one of 512.
 So jobs have up to 1,024 items, and refills stay at 256.
 
@@ -50,7 +50,7 @@ Envelopes under the same overload now have 1,400 to 1,900 requests.
 | 4 ms for each envelope in flight, up to 36 ms, plus the granted gap | Six cases of the queue model missed their limits by 10 to 110 ms. |
 | **4 ms for each call or envelope in flight, up to 20 ms. More only while calls keep arriving, the parties are not saturated, and their granted gap is smaller.** | Chosen. |
 
-With the chosen rule three cases still failed, by 20 to 90 ms. They had passed by 10 to 30 ms, and depend on the phase of pings and rounds. I changed no limit of a test. Two constants of the credits changed instead:
+With the chosen rule three cases still failed, by 20 to 90 ms. Two of them had passed by only 10 and 30 ms, and all depend on the phase of pings and rounds. I changed no limit of a test. Two constants of the credits changed instead:
 a round of the throughput lasts at least 160 ms in place of 250, and a commit counts as stalled after 570 ms in place of 600. Calls that are admitted together now also enter their envelopes oldest first.
 I found those values by a search, and neighbouring ones fail one case or another. **The model's limits are still met narrowly.**
 The shorter round also speeds up slow start: in the model, a cold start at 100,000/s has a p99 of 320 ms for 380, and of 400 for 440 with four clients.
