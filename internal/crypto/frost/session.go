@@ -196,22 +196,22 @@ func (s *Session) decodeShare(share *edwards25519.Scalar, memberShares []byte, i
 	return err == nil
 }
 
-// findCulprits checks the shares, zᵢ·G = Dᵢ + ρ·Eᵢ + c·λᵢ·PKᵢ, as one batch per member.
+// findCulprits checks the shares, zᵢ·G = Dᵢ + ρ·Eᵢ + c·λᵢ·PKᵢ, as one batch per member. The items
+// of one key share its term, whose public share takes most of the time.
 func (s *Session) findCulprits(shares [][]byte) (culprits protocol.PartySet, err error) {
 	batches := make([]*curve.Batch, len(s.members))
-	lagrange := make([]*edwards25519.Scalar, len(s.members))
-	for k, member := range s.members {
-		batches[k], lagrange[k] = curve.NewBatch(), ComputeLagrangeCoefficient(s.members, member)
+	for k := range batches {
+		batches[k] = curve.NewBatch()
 	}
+	// challengeSums holds, for each key and member, the sum of the weighted challenges.
+	challengeSums := make(map[*GroupKey][]edwards25519.Scalar)
 	var share, scalar edwards25519.Scalar
 	var nonceCommitments [2]curve.Point
 	for i, item := range s.items {
-		keyCommitments, err := item.Key.decodeCommitments()
-		if err != nil {
-			return 0, err
-		}
-		if [32]byte(keyCommitments[0].Bytes()) != item.Key.PublicKey {
-			return 0, fmt.Errorf("key %x does not match its commitments", item.Key.PublicKey)
+		sums := challengeSums[item.Key]
+		if sums == nil {
+			sums = make([]edwards25519.Scalar, len(s.members))
+			challengeSums[item.Key] = sums
 		}
 		for k, member := range s.members {
 			if !s.decodeShare(&share, shares[k], i) {
@@ -219,12 +219,14 @@ func (s *Session) findCulprits(shares [][]byte) (culprits protocol.PartySet, err
 				continue
 			}
 			curve.ClearCofactors(nonceCommitments[:], s.commitments[k][i].witnesses[:])
-			weight, publicShare := batches[k].AddPublicEquation(&share), curve.EvaluateCommitments(keyCommitments, uint8(member))
+			weight := batches[k].AddPublicEquation(&share)
 			batches[k].AddTerm(&weight, &nonceCommitments[hidingIndex])
 			batches[k].AddTerm(scalar.Multiply(&weight, &s.transcripts[i].bindingFactor), &nonceCommitments[bindingIndex])
-			scalar.Multiply(&weight, &s.transcripts[i].challenge)
-			batches[k].AddTerm(scalar.Multiply(&scalar, lagrange[k]), curve.NewPoint(&publicShare))
+			sums[k].MultiplyAdd(&weight, &s.transcripts[i].challenge, &sums[k])
 		}
+	}
+	if err := s.addKeyTerms(batches, challengeSums); err != nil {
+		return 0, err
 	}
 	for k, member := range s.members {
 		if !batches[k].Verify() {
@@ -232,6 +234,28 @@ func (s *Session) findCulprits(shares [][]byte) (culprits protocol.PartySet, err
 		}
 	}
 	return culprits, nil
+}
+
+// addKeyTerms adds challengeSums[key][k]·λₖ·PKₖ to batches[k], for each key.
+func (s *Session) addKeyTerms(batches []*curve.Batch, challengeSums map[*GroupKey][]edwards25519.Scalar) error {
+	lagrange := make([]*edwards25519.Scalar, len(s.members))
+	for k, member := range s.members {
+		lagrange[k] = ComputeLagrangeCoefficient(s.members, member)
+	}
+	for key, sums := range challengeSums {
+		keyCommitments, err := key.decodeCommitments()
+		if err != nil {
+			return err
+		}
+		if [32]byte(keyCommitments[0].Bytes()) != key.PublicKey {
+			return fmt.Errorf("key %x does not match its commitments", key.PublicKey)
+		}
+		for k, member := range s.members {
+			publicShare := curve.EvaluateCommitments(keyCommitments, uint8(member))
+			batches[k].AddTerm(sums[k].Multiply(&sums[k], lagrange[k]), curve.NewPoint(&publicShare))
+		}
+	}
+	return nil
 }
 
 func (s *Session) encodeSignatures(responses []edwards25519.Scalar) []byte {
