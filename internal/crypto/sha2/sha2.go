@@ -27,13 +27,13 @@ type AppendInput func(buffer []byte, index int) []byte
 type UseDigest func(index int, digest *[sha512.Size]byte)
 
 // blockAddresses locates the next block of each lane.
-type blockAddresses [maxLaneCount]*byte
+type blockAddresses [maxLaneCount]*byte //nolint:unused // Only the vector build uses it.
 
 // hasher holds the temporaries of one call.
 type hasher struct {
 	inputs [maxLaneCount][]byte
 	digest [sha512.Size]byte
-	blocks blockAddresses
+	blocks blockAddresses //nolint:unused // Only the vector build uses it.
 	lanes  *lanes
 }
 
