@@ -46,7 +46,7 @@ Each list has an HMAC over its subtree hash, so the catalog needs no digest of i
 | The scrubber reads the archive continuously. | A pass starts at most once in 30 days. | 4 MiB/s are 10 TB of charged transfer a month, even for a small archive. |
 | Nothing limits uploads. | `max_mbit` does. | A segment of chunks would fill a link of 100 Mbit/s for 7 s. I did not measure the latency of payouts with or without the limit. |
 
-An object is staged in a local file, from the read path, so a repair is the same upload. The price is that **nothing frees a disk that is already full,** which [`store archive` could](bugs/storage-archive-full-disk.md).
+An object is staged in a local file, from the read path, so a repair is the same upload. The price is that the replica cannot free a disk that is already full, so [that needs a command](bugs/storage-archive-full-disk.md).
 Uploading the local file itself would avoid that for intact segments, but then objects have two layouts and the order of their writes.
 
 ## What the tests found

@@ -48,7 +48,7 @@ type commandLine struct {
 	Evidence evidenceCommand `cmd:"" group:"log" help:"Check a monitor's evidence of a fork, offline."`
 
 	// Commands of the group "operations".
-	Store      storeCommand      `cmd:"" group:"operations" help:"Check a replica's store, open an entry from it, or archive old messages."`
+	Store      storeCommand      `cmd:"" group:"operations" help:"Check a replica's store, open an entry from it, or manage its archive."`
 	Setup      setupCommand      `cmd:"" group:"operations" help:"Run the steps of the set-up ceremony."`
 	Status     statusCommand     `cmd:"" group:"operations" help:"Show each party's height, lag, recovery state and suspicions."`
 	Recover    recoverCommand    `cmd:"" group:"operations" help:"Let a stale replica vote when the cluster has no quorum without it."`

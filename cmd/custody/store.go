@@ -12,6 +12,7 @@ import (
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/operator/datadir"
 	"github.com/purlane/custody/internal/operator/storecheck"
+	"github.com/purlane/custody/internal/replica/state"
 	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/internal/verify/audit"
 	"github.com/purlane/custody/internal/verify/logclient"
@@ -22,6 +23,7 @@ type storeCommand struct {
 	Check       storeCheckCommand       `cmd:"" help:"Audit the store of a stopped replica and compare it with a published checkpoint."`
 	Open        storeOpenCommand        `cmd:"" help:"Print the private message and salt of one request."`
 	InitArchive storeInitArchiveCommand `cmd:"" help:"Mark the location in the [archive] table as this party's archive."`
+	FreeSpace   storeFreeSpaceCommand   `cmd:"" help:"Move the expired blocks of a stopped replica to its archive, also from a full disk."`
 }
 
 type storeFlags struct {
@@ -104,23 +106,25 @@ func (c *storeOpenCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	return json.NewEncoder(os.Stdout).Encode(opening)
 }
 
+// loadArchiveOptions fails without an [archive] table.
+func (f *storeFlags) loadArchiveOptions() (configuration *config.Replica, options storage.Options, err error) {
+	if configuration, err = config.LoadReplica(f.Config); err != nil {
+		return nil, options, err
+	}
+	if configuration.Archive == nil {
+		return nil, options, fmt.Errorf("%s has no [archive] table", f.Config)
+	}
+	if err := errors.Join(datadir.CheckUser(configuration), configuration.Archive.CheckLinks(configuration.DataDirectory)); err != nil {
+		return nil, options, err
+	}
+	options, err = storage.NewOptions(configuration)
+	return configuration, options, err
+}
+
 type storeInitArchiveCommand struct{ storeFlags }
 
 func (c *storeInitArchiveCommand) Run(ctx context.Context) error {
-	configuration, err := config.LoadReplica(c.Config)
-	if err != nil {
-		return err
-	}
-	if configuration.Archive == nil {
-		return fmt.Errorf("%s has no [archive] table", c.Config)
-	}
-	if err := datadir.CheckUser(configuration); err != nil {
-		return err
-	}
-	if err := configuration.Archive.CheckLinks(configuration.DataDirectory); err != nil {
-		return err
-	}
-	options, err := storage.NewOptions(configuration)
+	configuration, options, err := c.loadArchiveOptions()
 	if err != nil {
 		return err
 	}
@@ -133,5 +137,25 @@ func (c *storeInitArchiveCommand) Run(ctx context.Context) error {
 	} else {
 		fmt.Printf("The archive already belongs to %s.\n", configuration.Party)
 	}
+	return nil
+}
+
+type storeFreeSpaceCommand struct{ storeFlags }
+
+func (c *storeFreeSpaceCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	configuration, options, err := c.loadArchiveOptions()
+	if err != nil {
+		return err
+	}
+	if options.Archive.LocalRetention == 0 {
+		return fmt.Errorf("%s has no archive.local_retention, so no block has expired", c.Config)
+	}
+	options.Logger = logger
+	options.IsForeignState = func(snapshot []byte) bool { return state.IsForeignSnapshot(configuration.Membership, snapshot) }
+	count, err := storage.FreeSpace(ctx, storage.GetDirectory(configuration.DataDirectory), options)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Segments moved to the archive: %d. The others are within archive.local_retention, or peers may still need them.\n", count)
 	return nil
 }

@@ -17,4 +17,6 @@ of a stored block, and so is of this cluster. A replica that starts in between f
 
 **Test.** `TestArchiveFreesFullDisk`.
 
-**Later.** `store archive` and its tests were removed when [the replica took over archiving](../archive.md). The replica does not run on a full disk, so that must now be enlarged.
+**Later.** `store archive` and its tests were removed when [the replica took over archiving](../archive.md). The replica does not run on a full disk, so the bug returned.
+`store free-space` now takes the archiver's steps offline: it opens only the chain, stages each object in `$TMPDIR`, and deletes before it writes. It ascends, so the first upload already frees space. A reserve file
+would not help: the archiver uploads the chain from the top, and deletes nothing until it has reached the bottom. The tests are `TestFreeSpaceOnFullDisk` and `TestFreeSpaceDeletesOnlyVerifiedExpiredBlocks`.

@@ -20,6 +20,8 @@ import (
 // ArchiveOptions describe the archive of a store.
 type ArchiveOptions struct {
 	Bucket bucket.Bucket
+	// Location changes when Bucket is another directory, endpoint, bucket or prefix.
+	Location string
 	// Secret is the replica's, from which the key of the catalog is derived.
 	Secret []byte
 	// LocalRetention is the age in block time after which a local copy is deleted, or 0 to keep all.
@@ -150,7 +152,7 @@ func (a *archiveSource) readRecords(ctx context.Context, requested RecordRange, 
 			return nil, err
 		}
 		defer a.memory.Release(length)
-		data, err := a.Bucket.ReadObject(ctx, name, offset, length)
+		data, err := a.readRange(ctx, name, offset, length)
 		a.archiveMetrics.recordRead(len(data), err != nil && ctx.Err() == nil)
 		return data, err
 	}, segmentSize, span)
@@ -167,6 +169,22 @@ func (a *archiveSource) readRecords(ctx context.Context, requested RecordRange, 
 	}
 	// The cause is not wrapped, because ErrCorrupt is only about the local files.
 	return nil, fmt.Errorf("%w: %s: %s", errInvalidObject, name, err.Error())
+}
+
+// readRange reports an object as corrupt if its read fails both before and after a successful one of `owner`.
+// So a bad sector or a cold storage class causes a repair, and an outage does not.
+func (a *archiveSource) readRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	data, err := a.Bucket.ReadObject(ctx, name, offset, length)
+	if err == nil || errors.Is(err, fs.ErrNotExist) || ctx.Err() != nil || a.isUnreachable.Load() {
+		return data, err
+	}
+	if _, ownerErr := readArchiveID(ctx, a.Bucket, a.catalog.current.Load().Owner); ownerErr != nil {
+		return nil, err
+	}
+	if data, err = a.Bucket.ReadObject(ctx, name, offset, length); err != nil && ctx.Err() == nil {
+		return nil, durable.NewCorruptError("the object is unreadable: %w", err)
+	}
+	return data, err
 }
 
 // decompressRecords returns a non-empty prefix of bounded size, whatever the records expand to.

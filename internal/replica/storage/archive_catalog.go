@@ -57,8 +57,8 @@ type catalogHeader struct {
 
 // localCatalog is true only for the store that has written it, so the archive's copy has zeros there.
 type localCatalog struct {
-	// The archive with ArchiveID was last listed at ListedAtMS, or never if that is 0. It had
-	// no object of a table from the segment in ListedEnds on.
+	// The archive whose ID and location have the digest ArchiveID was last listed at ListedAtMS, or never if that
+	// is 0. It had no object of a table from the segment in ListedEnds on.
 	ArchiveID  [16]byte
 	ListedAtMS uint64
 	ListedEnds [tableIDLists + 1]uint64

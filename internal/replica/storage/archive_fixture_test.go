@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -145,6 +146,8 @@ type testBucket struct {
 	faultNumber, callCount atomic.Int64
 	// chunkReadCount counts the ranged reads of chunks, and putCount the uploads of segments.
 	chunkReadCount, putCount atomic.Int64
+	// unreadableNames has the objects whose reads fail until they are replaced.
+	unreadableNames sync.Map
 }
 
 func newTestBucket(directory string) *testBucket {
@@ -174,12 +177,16 @@ func (b *testBucket) PutObject(ctx context.Context, name string, content *io.Sec
 	if strings.HasSuffix(name, ".segment") {
 		b.putCount.Add(1)
 	}
+	b.unreadableNames.Delete(name)
 	return b.Bucket.PutObject(ctx, name, content)
 }
 
 func (b *testBucket) ReadObject(ctx context.Context, name string, offset, length int64) ([]byte, error) {
 	if strings.HasPrefix(name, "log/level-0/") {
 		b.chunkReadCount.Add(1)
+	}
+	if _, isUnreadable := b.unreadableNames.Load(name); isUnreadable {
+		return nil, syscall.EIO
 	}
 	fault, err := b.startCall(ctx)
 	switch isSegment := strings.HasSuffix(name, ".segment"); {

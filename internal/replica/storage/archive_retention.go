@@ -66,15 +66,25 @@ func (a *archiver) deleteBlocks() (bool, error) {
 // canDeleteBlocks requires that verified segments link segment to the store's own chain.
 func (a *archiver) canDeleteBlocks(segment uint64) bool {
 	current, size := a.catalog.current.Load(), a.limits.chainSegmentSize
-	if (segment+1)*size-1+a.limits.retainedBlockCount > a.getOldestSnapshot().Height {
+	if a.isSegmentRecent(segment) {
 		return false
 	}
 	unverifiedEnd := current.findUnverifiedEnd(a.getSealedEnd().Height / size)
 	if unverifiedEnd > segment || !a.hasExpired(current.Chain[segment].LastTimeMS) {
 		return false
 	}
-	// The archived height may pass blocks that the archive lacks only if earlier releases have archived them.
-	return unverifiedEnd*size <= max(a.chain.getArchivedHeight(), a.chain.progress.current.Load().PeerArchivedHeight)+1
+	return unverifiedEnd*size <= a.getSkippableHeight()+1
+}
+
+// isSegmentRecent reports whether a replay or a lagging peer can still need a segment of the chain.
+func (a *archiver) isSegmentRecent(segment uint64) bool {
+	return (segment+1)*a.limits.chainSegmentSize-1+a.limits.retainedBlockCount > a.getOldestSnapshot().Height
+}
+
+// getSkippableHeight returns the height up to which the archived height may pass blocks that
+// the archive lacks, because this party or its peers have archived them with an earlier release.
+func (a *archiver) getSkippableHeight() uint64 {
+	return max(a.chain.getArchivedHeight(), a.chain.progress.current.Load().PeerArchivedHeight)
 }
 
 func (a *archiver) removeSegment(table *durable.Table, segment uint64) error {

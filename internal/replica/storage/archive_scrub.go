@@ -49,5 +49,12 @@ func (a *archiver) scrubArchive(throttle throttleFunc) error {
 			return err
 		}
 	}
+	// An operator who has moved the archive waits for this message, and then for completeness.
+	for len(a.suspects) > 0 {
+		if err := wait.SleepFor(a.ctx, a.limits.archiveInterval); err != nil {
+			return err
+		}
+	}
+	a.logger.Info("finished reading the whole archive")
 	return a.changeLocalCatalog(func(local *localCatalog) { local.IsScrubbing = false })
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -111,10 +112,16 @@ func (w *objectWalk) verifyObject(throttle throttleFunc) error {
 	})
 }
 
-// storeObject returns nil only after it has read the whole object from the archive. It first uploads one that is missing or invalid.
+// storeObject returns nil only after it has read a whole, durable and separate copy from the archive. It first uploads one that is missing or invalid.
 func (a *archiver) storeObject(walk *objectWalk) error {
-	if err := walk.verifyObject(a.throttle); !errors.Is(err, errInvalidObject) {
+	objectFile, syncErr := a.Bucket.SyncObject(a.ctx, walk.id.getName())
+	if err := a.checkSeparateFile(walk.id, objectFile); err != nil {
 		return err
+	}
+	if syncErr == nil {
+		if err := walk.verifyObject(a.throttle); !errors.Is(err, errInvalidObject) {
+			return err
+		}
 	}
 	if err := walk.uploadObject(); err != nil {
 		return err
@@ -122,9 +129,25 @@ func (a *archiver) storeObject(walk *objectWalk) error {
 	return walk.verifyObject(a.throttle)
 }
 
+// checkSeparateFile fails if a link or a mount makes objectFile, which may be nil, the store's own segment.
+func (a *archiver) checkSeparateFile(id objectID, objectFile fs.FileInfo) error {
+	if objectFile == nil || id.Table == tableIDLists {
+		return nil
+	}
+	table := a.chain.blocks.table
+	if id.Table != TableBlocks {
+		table = a.log.tree.tables[id.Table]
+	}
+	path := table.GetSegmentPath(id.Segment)
+	if localFile, err := os.Stat(path); err == nil && os.SameFile(localFile, objectFile) {
+		return fmt.Errorf("the archive's object %s is the store's own file %s, expected a copy; set archive.url to a directory that shares no file with the store", id.getName(), path)
+	}
+	return nil
+}
+
 // uploadObject replaces the object only with a complete one. A failed write of the staged copy does not stop the store.
 func (w *objectWalk) uploadObject() error {
-	directory := filepath.Join(w.directory, stagingDirectory)
+	directory := filepath.Join(w.stagingParent, stagingDirectory)
 	if err := os.RemoveAll(directory); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/cipher"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -36,6 +37,8 @@ type archiver struct {
 	log       *logStore
 	index     *requestIndex
 	snapshots *snapshotSet
+	// stagingParent contains stagingDirectory.
+	stagingParent string
 	// endCatalogWait closes catalogChecked.
 	endCatalogWait func()
 
@@ -58,7 +61,7 @@ type archiver struct {
 
 func newArchiver(s *Store, owner Owner) *archiver {
 	return &archiver{
-		archiveSource: s.archive, owner: owner, chain: s.chainStore, log: s.logStore, index: s.requestIndex, snapshots: s.snapshotSet,
+		archiveSource: s.archive, owner: owner, chain: s.chainStore, log: s.logStore, index: s.requestIndex, snapshots: s.snapshotSet, stagingParent: s.directory,
 		throttle: newThrottle(s.ctx, s.archive.BytesPerSecond), endCatalogWait: sync.OnceFunc(func() { close(s.catalogChecked) }),
 	}
 }
@@ -171,6 +174,9 @@ func (a *archiver) identifyArchive() (bool, error) {
 	defer cancel()
 	id, err := readArchiveID(ctx, a.Bucket, a.owner)
 	a.isUnreachable.Store(err != nil)
+	// A copy at another location has the ID of its original, and can be incomplete.
+	digest := sha256.Sum256(append(id[:], a.Location...))
+	id = [16]byte(digest[:])
 	if err != nil || id != a.archiveID {
 		a.archiveID, a.hasCompared, a.hasListed = id, false, false
 	}
@@ -314,6 +320,10 @@ func (a *archiver) listArchive() (bool, error) {
 		return false, err
 	}
 	err = a.changeLocalCatalog(func(local *localCatalog) {
+		// A listing does not reveal the truncated objects of a copy, so the scrubber starts at once.
+		if local.ListedAtMS != 0 && local.ArchiveID != a.archiveID {
+			local.ScrubStartMS, local.IsScrubbing = 0, false
+		}
 		local.ArchiveID, local.ListedAtMS, local.ListedEnds = a.archiveID, uint64(startTime.UnixMilli()), ends
 	})
 	a.hasListed = err == nil

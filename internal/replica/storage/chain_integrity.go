@@ -105,20 +105,28 @@ func verifyBlockRecord(record []byte, height uint64, digest protocol.Digest) (*s
 	return block.packFrames()
 }
 
-// authenticateBlock returns the digest of the block at height. It follows the parent digests from the last
-// block, because the blocks of another cluster link to each other, so no shorter walk suffices.
-func (c *chainStore) authenticateBlock(height uint64) (protocol.Digest, error) {
+// authenticateBlock returns the digest of the block at height, which is below the last one.
+func (c *chainStore) authenticateBlock(height uint64) (digest protocol.Digest, err error) {
+	err = c.visitAncestors(height+1, func(block *protocol.Block) { digest = block.Parent })
+	return digest, err
+}
+
+// visitAncestors calls visit with the last block, and with each of its ancestors down to lowestHeight. It follows
+// the parent digests, because the blocks of another cluster link to each other, so no shorter walk authenticates a block.
+func (c *chainStore) visitAncestors(lowestHeight uint64, visit func(*protocol.Block)) error {
 	cursor, child := c.blocks.table.NewCursor(), c.blocks.last.Load().Block
 	defer cursor.Close()
-	for child.Height > height+1 && c.ctx.Err() == nil {
+	visit(child)
+	for child.Height > lowestHeight && c.ctx.Err() == nil {
 		header, err := readBlockHeader(cursor, child.Height-1)
 		if err == nil && header.Block.ComputeDigest() != child.Parent {
 			err = &foreignBlockError{child.Height - 1}
 		}
 		if err != nil {
-			return protocol.Digest{}, c.checkBlockRead(child.Height-1, err)
+			return c.checkBlockRead(child.Height-1, err)
 		}
 		child = header.Block
+		visit(child)
 	}
-	return child.Parent, c.ctx.Err()
+	return c.ctx.Err()
 }

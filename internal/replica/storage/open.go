@@ -101,7 +101,8 @@ func OpenWithPeers(ctx context.Context, directory string, options Options) (*Sto
 	return openWithLimits(ctx, directory, options, sizes)
 }
 
-func openWithLimits(ctx context.Context, directory string, options Options, sizes limits) (*Store, error) {
+// lockStore returns a store whose files are not open yet.
+func lockStore(ctx context.Context, directory string, options Options, sizes limits) (*Store, error) {
 	if err := durable.CreateDirectory(filepath.Join(directory, snapshotDirectory)); err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
@@ -119,21 +120,43 @@ func openWithLimits(ctx context.Context, directory string, options Options, size
 		s.archiver = newArchiver(s, options.Owner)
 	}
 	s.resolutions, s.fetchAnswer = newResolutionTable(directory), options.FetchAnswer
+	return s, nil
+}
+
+func openWithLimits(ctx context.Context, directory string, options Options, sizes limits) (*Store, error) {
+	s, err := lockStore(ctx, directory, options, sizes)
+	if err != nil {
+		return nil, err
+	}
 	if err := s.openFiles(options.Owner, options.IsForeignState); err != nil {
 		s.cancel()
-		return nil, errors.Join(fmt.Errorf("open store: %w", err), lock.Close())
+		return nil, errors.Join(fmt.Errorf("open store: %w", err), s.lock.Close())
 	}
 	s.metrics = newStoreMetrics(options.Metrics, s)
 	s.background.Go(s.writeSnapshots)
 	return s, nil
 }
 
-// openFiles leaves no file open if it fails.
-func (s *Store) openFiles(owner Owner, isForeignState func(state []byte) bool) (err error) {
+// openChain opens the snapshots, the blocks, and the files that say which blocks the store need not hold.
+func (s *Store) openChain(owner Owner, isForeignState func(state []byte) bool) (err error) {
 	if err := migrateStreams(s.directory, s.limits.chainSegmentSize, s.logger); err != nil {
 		return err
 	}
 	if s.openedSnapshot, err = s.loadSnapshots(isForeignState); err != nil {
+		return err
+	}
+	if s.blocks, err = openBlockStore(newChainTable(s.directory, s.limits.chainSegmentSize), s.limits.blockCacheBytes, s.clusterID, s.openedSnapshot); err != nil {
+		return err
+	}
+	if err := s.openProgress(owner); err != nil {
+		return err
+	}
+	return errors.Join(s.loadArchivedHeight(), s.openCatalog(owner))
+}
+
+// openFiles leaves no file open if it fails.
+func (s *Store) openFiles(owner Owner, isForeignState func(state []byte) bool) (err error) {
+	if err := s.openChain(owner, isForeignState); err != nil {
 		return err
 	}
 	s.snapshotSize = s.openedSnapshot.edge.size
@@ -143,9 +166,6 @@ func (s *Store) openFiles(owner Owner, isForeignState func(state []byte) bool) (
 	s.openedSize = s.openedSnapshot.edge.size
 	s.canonicalKeysBegin.Store(s.openedSnapshot.canonicalKeysBegin)
 	s.version5Height.Store(s.openedSnapshot.version5Height)
-	if s.blocks, err = openBlockStore(newChainTable(s.directory, s.limits.chainSegmentSize), s.limits.blockCacheBytes, s.clusterID, s.openedSnapshot); err != nil {
-		return err
-	}
 	s.inventory.verifiedBlock = s.openedSnapshot.block
 	if s.tree, err = openTree(filepath.Join(s.directory, "log"), s.limits.logSegmentSize, s.limits.cacheSlots, &s.openedSnapshot.edge); err != nil {
 		return err
@@ -158,12 +178,6 @@ func (s *Store) openFiles(owner Owner, isForeignState func(state []byte) bool) (
 	s.identifyLogSegments(s.openedSnapshot.canonicalKeysBegin)
 	s.openRetentionTables()
 	s.prefetched = make(slotCache[[]byte], s.limits.cacheSlots/oldChunkDivisor+fanOut)
-	if err := s.openProgress(owner); err != nil {
-		return err
-	}
-	if err := errors.Join(s.loadArchivedHeight(), s.openCatalog(owner)); err != nil {
-		return err
-	}
 	if s.peers != nil {
 		if err := s.openDamage(); err != nil {
 			return err

@@ -5,6 +5,7 @@ package bucket
 import (
 	"context"
 	"io"
+	"io/fs"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -18,6 +19,9 @@ type Bucket interface {
 	// ReadObject returns length bytes from offset, or fewer if the object ends. It bypasses this
 	// machine's caches. The error for an absent object matches fs.ErrNotExist.
 	ReadObject(ctx context.Context, name string, offset, length int64) ([]byte, error)
+	// SyncObject makes an object durable, whichever program has written it. It returns the
+	// object's file if that is on this machine, also together with an error, and otherwise nil.
+	SyncObject(ctx context.Context, name string) (fs.FileInfo, error)
 	// ListObjects calls visit with the name of each object. The calls are serial, and end before it returns.
 	ListObjects(ctx context.Context, visit func(name string)) error
 }

@@ -113,6 +113,36 @@ func readFile(path string, offset, length int64) ([]byte, error) {
 	return data, err
 }
 
+func (d *directory) SyncObject(ctx context.Context, name string) (fs.FileInfo, error) {
+	statCtx, cancel := withTransferTimeout(ctx, 0)
+	defer cancel()
+	var info fs.FileInfo
+	err := d.runCall(statCtx, func() (err error) {
+		info, err = os.Stat(filepath.Join(d.path, name))
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel = withTransferTimeout(ctx, info.Size())
+	defer cancel()
+	return info, d.runCall(ctx, func() error { return d.syncFile(name) })
+}
+
+// syncFile also syncs each directory from the file's own up to the bucket's.
+func (d *directory) syncFile(name string) error {
+	file, err := os.Open(filepath.Join(d.path, name))
+	if err != nil {
+		return err
+	}
+	err = errors.Join(durable.SyncData(file), file.Close())
+	for err == nil && name != "." {
+		name = filepath.Dir(name)
+		err = durable.SyncDirectory(filepath.Join(d.path, name))
+	}
+	return err
+}
+
 func (d *directory) ListObjects(ctx context.Context, visit func(name string)) error {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()

@@ -95,6 +95,9 @@ func (b *s3Bucket) ReadObject(ctx context.Context, name string, offset, length i
 	return data, b.describeError("read", name, err)
 }
 
+// SyncObject sends no request, because S3 serves only durable objects.
+func (b *s3Bucket) SyncObject(context.Context, string) (fs.FileInfo, error) { return nil, nil }
+
 func (b *s3Bucket) ListObjects(ctx context.Context, visit func(name string)) error {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()

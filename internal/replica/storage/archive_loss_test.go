@@ -1,0 +1,86 @@
+package storage
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/purlane/custody/internal/platform/durable/durabletest"
+	"github.com/purlane/custody/internal/protocol/status"
+	"github.com/purlane/custody/test/assert"
+)
+
+// The operator has moved a table to a large disk, left a symbolic link, and made that disk the archive.
+func TestSegmentIsNotItsOwnArchiveCopy(t *testing.T) {
+	t.Parallel()
+	original := newSealedStore(t, getAgedChain())
+	for table, archivePath := range map[string]string{chainDirectory: "", "log": "log"} {
+		t.Run(table, func(t *testing.T) {
+			s := original.copyStore(t)
+			source, destination := filepath.Join(s.directory, table), filepath.Join(s.bucket.directory, archivePath)
+			assert.RequireNoError(t, errors.Join(os.CopyFS(destination, os.DirFS(source)), os.RemoveAll(source), os.Symlink(destination, source)))
+			s.reopen(nil)
+			assert.RequireNoError(t, s.runToDeletion())
+			if state := s.GetStatus().Archive; state != status.ArchiveFailing {
+				t.Errorf("the archive is %s, expected %s", state, status.ArchiveFailing)
+			}
+			s.reopen(nil)
+			s.requireAllReadable()
+		})
+	}
+}
+
+// The operator has copied the objects with a program that does not sync them.
+func TestCopiedObjectsAreDurableBeforeDeletion(t *testing.T) {
+	t.Parallel()
+	s := newSealedStore(t, getAgedChain())
+	s.archive.LocalRetention = 0
+	s.runArchiver()
+	assert.RequireNoError(t, s.Close())
+	disk := durabletest.NewDisk(t, 1)
+	assert.RequireNoError(t, os.CopyFS(disk.Directory, os.DirFS(s.bucket.directory)))
+	s = newArchivedStore(t, s.chain, s.directory, disk.Directory)
+	s.reopen(nil)
+	assert.RequireNoError(t, s.runToDeletion())
+	s.requireDeleted()
+	disk.CutPower()
+	disk.Restart(durabletest.LoseAllWrites)
+	s.reopen(nil)
+	s.requireAllReadable()
+}
+
+// A copy has the ID of its original, so only the location reveals the move.
+func TestMovedArchiveIsListedAndScrubbed(t *testing.T) {
+	t.Parallel()
+	s := newAgedStore(t, getAgedChain()).copyStore(t)
+	s.options.Archive.Location = "another location"
+	assert.RequireNoError(t, os.Truncate(getSegmentPath(s.bucket.directory, "log/level-0", 1), 10_000))
+	s.reopen(nil)
+	s.archiver.runSteps(s.archiver.listSteps()[:2])
+	if state, isReliable := s.getArchiveState(); isReliable {
+		t.Errorf("the store relies on an archive that it has not listed, whose state is %s", state)
+	}
+	s.reopen(newCompletePeers(t, s.chain))
+	waitUntil(t, func() error { return s.archiver.newListedWalk(objectID{TableChunks, 1}).verifyObject(skipThrottling) })
+}
+
+// A bad sector, or an object in a cold storage class, gives an error instead of false data.
+func TestUnreadableObjectIsReplaced(t *testing.T) {
+	t.Parallel()
+	s := newAgedStore(t, getAgedChain())
+	for _, id := range []objectID{{TableChunks, 0}, {TableBlocks, 1}} {
+		s.bucket.unreadableNames.Store(id.getName(), true)
+	}
+	s.sizes.archiveScrubInterval = 0
+	s.reopen(newCompletePeers(t, s.chain))
+	waitUntil(t, func() error {
+		if s.bucket.putCount.Load() < 6+2 {
+			return errors.New("an unreadable object is not replaced")
+		}
+		return nil
+	})
+	waitForCompleteness(t, s.Store, true)
+	s.reopen(nil)
+	s.requireAllReadable()
+}
