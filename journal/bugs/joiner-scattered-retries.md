@@ -10,6 +10,9 @@ With ten envelopes of 2,048 chunks a second on 100 Mbit/s, the p99 of another su
 
 **Cause.** The wait for old envelopes covers only entries that are more than a day old. A day after its snapshot, all that a joiner lacks is that old, and the attack ends. It also ends with the backfill.
 
+A [later review](../review-joiner.md) doubts that the attack ends after a day in a large log. The wait allows 1,000 old chunks a second, but a joiner also lacks the branches above each, and fetches them one after another.
+With 64 reads at a time and a round trip of 30 ms, three dependent reads allow about 700 chunks a second, and six about 350. That is on paper only.
+
 **Options.** None was built.
 
 - The parties could wait for any match below the snapshot of a party that says it is a joiner. One faulty party could then limit all retries and lookups to 1,000 chunks a second, which is easier than this attack.

@@ -28,7 +28,7 @@ const syncingParty protocol.PartyID = 7
 // has snapshot bytes, entries and salts, attachments or blocks.
 type storeForger struct {
 	// delayingParties get a proxy too. While delaysBackfill is set, no party with
-	// a proxy supplies more than one chunk at a time, so syncingParty stays a joiner.
+	// a proxy supplies the chunks of a backfill, so syncingParty stays a joiner.
 	delayingParties protocol.PartySet
 	delaysBackfill  atomic.Bool
 
@@ -81,13 +81,14 @@ func forwardFrames(source, destination *transport.Conn, isAltered func() bool, a
 	}
 }
 
-// redirectBackfill makes a request for several chunks ask for some that do not exist.
+// redirectBackfill makes a request for more chunks than a public read prefetches ask for some that do not exist.
 func redirectBackfill(frame []byte) []byte {
+	const maxPrefetchedChunks = 16
 	var request wire.StoreRequest
 	if err := transport.Unmarshal(frame, &request); err != nil {
 		panic(err)
 	}
-	if requested := request.GetRecords(); requested != nil && requested.Table == uint32(storage.TableChunks) && requested.Count > 1 {
+	if requested := request.GetRecords(); requested != nil && requested.Table == uint32(storage.TableChunks) && requested.Count > maxPrefetchedChunks {
 		requested.First = math.MaxUint32
 	}
 	return transport.Marshal(&request)

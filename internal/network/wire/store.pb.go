@@ -33,7 +33,7 @@ type StoreRequest struct {
 	//	*StoreRequest_Opening
 	//	*StoreRequest_Headers
 	//	*StoreRequest_Envelopes
-	//	*StoreRequest_MatchQuery
+	//	*StoreRequest_MatchSearch
 	Body          isStoreRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -130,10 +130,10 @@ func (x *StoreRequest) GetEnvelopes() *EnvelopeRange {
 	return nil
 }
 
-func (x *StoreRequest) GetMatchQuery() *MatchQuery {
+func (x *StoreRequest) GetMatchSearch() *MatchSearch {
 	if x != nil {
-		if x, ok := x.Body.(*StoreRequest_MatchQuery); ok {
-			return x.MatchQuery
+		if x, ok := x.Body.(*StoreRequest_MatchSearch); ok {
+			return x.MatchSearch
 		}
 	}
 	return nil
@@ -168,9 +168,9 @@ type StoreRequest_Envelopes struct {
 	Envelopes *EnvelopeRange `protobuf:"bytes,6,opt,name=envelopes,proto3,oneof"`
 }
 
-type StoreRequest_MatchQuery struct {
+type StoreRequest_MatchSearch struct {
 	// A joiner asks this while it replays a stored block, before its control lane is served.
-	MatchQuery *MatchQuery `protobuf:"bytes,7,opt,name=match_query,json=matchQuery,proto3,oneof"`
+	MatchSearch *MatchSearch `protobuf:"bytes,7,opt,name=match_search,json=matchSearch,proto3,oneof"`
 }
 
 func (*StoreRequest_ListSnapshots) isStoreRequest_Body() {}
@@ -185,7 +185,69 @@ func (*StoreRequest_Headers) isStoreRequest_Body() {}
 
 func (*StoreRequest_Envelopes) isStoreRequest_Body() {}
 
-func (*StoreRequest_MatchQuery) isStoreRequest_Body() {}
+func (*StoreRequest_MatchSearch) isStoreRequest_Body() {}
+
+// MatchSearch has the request IDs of the query's envelope, because the server may lack its block.
+type MatchSearch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Query *MatchQuery            `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
+	Ids   [][]byte               `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
+	// True if each UUID is looked up in all its spellings.
+	IncludesAllSpellings bool `protobuf:"varint,3,opt,name=includes_all_spellings,json=includesAllSpellings,proto3" json:"includes_all_spellings,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *MatchSearch) Reset() {
+	*x = MatchSearch{}
+	mi := &file_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MatchSearch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MatchSearch) ProtoMessage() {}
+
+func (x *MatchSearch) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MatchSearch.ProtoReflect.Descriptor instead.
+func (*MatchSearch) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MatchSearch) GetQuery() *MatchQuery {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+func (x *MatchSearch) GetIds() [][]byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *MatchSearch) GetIncludesAllSpellings() bool {
+	if x != nil {
+		return x.IncludesAllSpellings
+	}
+	return false
+}
 
 // HeaderRange asks for consecutive finalized blocks, without their envelopes.
 type HeaderRange struct {
@@ -200,7 +262,7 @@ type HeaderRange struct {
 
 func (x *HeaderRange) Reset() {
 	*x = HeaderRange{}
-	mi := &file_store_proto_msgTypes[1]
+	mi := &file_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -212,7 +274,7 @@ func (x *HeaderRange) String() string {
 func (*HeaderRange) ProtoMessage() {}
 
 func (x *HeaderRange) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[1]
+	mi := &file_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -225,7 +287,7 @@ func (x *HeaderRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeaderRange.ProtoReflect.Descriptor instead.
 func (*HeaderRange) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{1}
+	return file_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *HeaderRange) GetFirstHeight() uint64 {
@@ -253,7 +315,7 @@ type EnvelopeRange struct {
 
 func (x *EnvelopeRange) Reset() {
 	*x = EnvelopeRange{}
-	mi := &file_store_proto_msgTypes[2]
+	mi := &file_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -265,7 +327,7 @@ func (x *EnvelopeRange) String() string {
 func (*EnvelopeRange) ProtoMessage() {}
 
 func (x *EnvelopeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[2]
+	mi := &file_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -278,7 +340,7 @@ func (x *EnvelopeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnvelopeRange.ProtoReflect.Descriptor instead.
 func (*EnvelopeRange) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{2}
+	return file_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *EnvelopeRange) GetHeights() []uint64 {
@@ -306,7 +368,7 @@ type SnapshotPiece struct {
 
 func (x *SnapshotPiece) Reset() {
 	*x = SnapshotPiece{}
-	mi := &file_store_proto_msgTypes[3]
+	mi := &file_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +380,7 @@ func (x *SnapshotPiece) String() string {
 func (*SnapshotPiece) ProtoMessage() {}
 
 func (x *SnapshotPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[3]
+	mi := &file_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +393,7 @@ func (x *SnapshotPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPiece.ProtoReflect.Descriptor instead.
 func (*SnapshotPiece) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{3}
+	return file_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SnapshotPiece) GetHeight() uint64 {
@@ -366,7 +428,7 @@ type RecordRange struct {
 
 func (x *RecordRange) Reset() {
 	*x = RecordRange{}
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +440,7 @@ func (x *RecordRange) String() string {
 func (*RecordRange) ProtoMessage() {}
 
 func (x *RecordRange) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +453,7 @@ func (x *RecordRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRange.ProtoReflect.Descriptor instead.
 func (*RecordRange) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{4}
+	return file_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RecordRange) GetTable() uint32 {
@@ -448,7 +510,7 @@ type OpeningQuery struct {
 
 func (x *OpeningQuery) Reset() {
 	*x = OpeningQuery{}
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +522,7 @@ func (x *OpeningQuery) String() string {
 func (*OpeningQuery) ProtoMessage() {}
 
 func (x *OpeningQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +535,7 @@ func (x *OpeningQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpeningQuery.ProtoReflect.Descriptor instead.
 func (*OpeningQuery) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{5}
+	return file_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OpeningQuery) GetIndex() uint64 {
@@ -517,7 +579,7 @@ type StoreResponse struct {
 
 func (x *StoreResponse) Reset() {
 	*x = StoreResponse{}
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +591,7 @@ func (x *StoreResponse) String() string {
 func (*StoreResponse) ProtoMessage() {}
 
 func (x *StoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +604,7 @@ func (x *StoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreResponse.ProtoReflect.Descriptor instead.
 func (*StoreResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{6}
+	return file_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoreResponse) GetSnapshots() []*SnapshotOffer {
@@ -626,7 +688,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +700,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +713,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{7}
+	return file_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Header) GetBlock() []byte {
@@ -681,7 +743,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +755,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +768,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{8}
+	return file_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotOffer) GetHeight() uint64 {
@@ -743,17 +805,20 @@ const file_store_proto_rawDesc = "" +
 	"\n" +
 	"\vstore.proto\x12\n" +
 	"custody.v1\x1a\n" +
-	"mesh.proto\"\x99\x03\n" +
+	"mesh.proto\"\x9c\x03\n" +
 	"\fStoreRequest\x12'\n" +
 	"\x0elist_snapshots\x18\x01 \x01(\bH\x00R\rlistSnapshots\x12B\n" +
 	"\x0esnapshot_piece\x18\x02 \x01(\v2\x19.custody.v1.SnapshotPieceH\x00R\rsnapshotPiece\x123\n" +
 	"\arecords\x18\x03 \x01(\v2\x17.custody.v1.RecordRangeH\x00R\arecords\x124\n" +
 	"\aopening\x18\x04 \x01(\v2\x18.custody.v1.OpeningQueryH\x00R\aopening\x123\n" +
 	"\aheaders\x18\x05 \x01(\v2\x17.custody.v1.HeaderRangeH\x00R\aheaders\x129\n" +
-	"\tenvelopes\x18\x06 \x01(\v2\x19.custody.v1.EnvelopeRangeH\x00R\tenvelopes\x129\n" +
-	"\vmatch_query\x18\a \x01(\v2\x16.custody.v1.MatchQueryH\x00R\n" +
-	"matchQueryB\x06\n" +
-	"\x04body\"Q\n" +
+	"\tenvelopes\x18\x06 \x01(\v2\x19.custody.v1.EnvelopeRangeH\x00R\tenvelopes\x12<\n" +
+	"\fmatch_search\x18\a \x01(\v2\x17.custody.v1.MatchSearchH\x00R\vmatchSearchB\x06\n" +
+	"\x04body\"\x83\x01\n" +
+	"\vMatchSearch\x12,\n" +
+	"\x05query\x18\x01 \x01(\v2\x16.custody.v1.MatchQueryR\x05query\x12\x10\n" +
+	"\x03ids\x18\x02 \x03(\fR\x03ids\x124\n" +
+	"\x16includes_all_spellings\x18\x03 \x01(\bR\x14includesAllSpellings\"Q\n" +
 	"\vHeaderRange\x12!\n" +
 	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x1f\n" +
 	"\vlast_height\x18\x02 \x01(\x04R\n" +
@@ -811,35 +876,37 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_store_proto_goTypes = []any{
 	(*StoreRequest)(nil),  // 0: custody.v1.StoreRequest
-	(*HeaderRange)(nil),   // 1: custody.v1.HeaderRange
-	(*EnvelopeRange)(nil), // 2: custody.v1.EnvelopeRange
-	(*SnapshotPiece)(nil), // 3: custody.v1.SnapshotPiece
-	(*RecordRange)(nil),   // 4: custody.v1.RecordRange
-	(*OpeningQuery)(nil),  // 5: custody.v1.OpeningQuery
-	(*StoreResponse)(nil), // 6: custody.v1.StoreResponse
-	(*Header)(nil),        // 7: custody.v1.Header
-	(*SnapshotOffer)(nil), // 8: custody.v1.SnapshotOffer
-	(*MatchQuery)(nil),    // 9: custody.v1.MatchQuery
-	(*MatchAnswer)(nil),   // 10: custody.v1.MatchAnswer
+	(*MatchSearch)(nil),   // 1: custody.v1.MatchSearch
+	(*HeaderRange)(nil),   // 2: custody.v1.HeaderRange
+	(*EnvelopeRange)(nil), // 3: custody.v1.EnvelopeRange
+	(*SnapshotPiece)(nil), // 4: custody.v1.SnapshotPiece
+	(*RecordRange)(nil),   // 5: custody.v1.RecordRange
+	(*OpeningQuery)(nil),  // 6: custody.v1.OpeningQuery
+	(*StoreResponse)(nil), // 7: custody.v1.StoreResponse
+	(*Header)(nil),        // 8: custody.v1.Header
+	(*SnapshotOffer)(nil), // 9: custody.v1.SnapshotOffer
+	(*MatchQuery)(nil),    // 10: custody.v1.MatchQuery
+	(*MatchAnswer)(nil),   // 11: custody.v1.MatchAnswer
 }
 var file_store_proto_depIdxs = []int32{
-	3,  // 0: custody.v1.StoreRequest.snapshot_piece:type_name -> custody.v1.SnapshotPiece
-	4,  // 1: custody.v1.StoreRequest.records:type_name -> custody.v1.RecordRange
-	5,  // 2: custody.v1.StoreRequest.opening:type_name -> custody.v1.OpeningQuery
-	1,  // 3: custody.v1.StoreRequest.headers:type_name -> custody.v1.HeaderRange
-	2,  // 4: custody.v1.StoreRequest.envelopes:type_name -> custody.v1.EnvelopeRange
-	9,  // 5: custody.v1.StoreRequest.match_query:type_name -> custody.v1.MatchQuery
-	8,  // 6: custody.v1.StoreResponse.snapshots:type_name -> custody.v1.SnapshotOffer
-	7,  // 7: custody.v1.StoreResponse.headers:type_name -> custody.v1.Header
-	10, // 8: custody.v1.StoreResponse.match_answer:type_name -> custody.v1.MatchAnswer
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	4,  // 0: custody.v1.StoreRequest.snapshot_piece:type_name -> custody.v1.SnapshotPiece
+	5,  // 1: custody.v1.StoreRequest.records:type_name -> custody.v1.RecordRange
+	6,  // 2: custody.v1.StoreRequest.opening:type_name -> custody.v1.OpeningQuery
+	2,  // 3: custody.v1.StoreRequest.headers:type_name -> custody.v1.HeaderRange
+	3,  // 4: custody.v1.StoreRequest.envelopes:type_name -> custody.v1.EnvelopeRange
+	1,  // 5: custody.v1.StoreRequest.match_search:type_name -> custody.v1.MatchSearch
+	10, // 6: custody.v1.MatchSearch.query:type_name -> custody.v1.MatchQuery
+	9,  // 7: custody.v1.StoreResponse.snapshots:type_name -> custody.v1.SnapshotOffer
+	8,  // 8: custody.v1.StoreResponse.headers:type_name -> custody.v1.Header
+	11, // 9: custody.v1.StoreResponse.match_answer:type_name -> custody.v1.MatchAnswer
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -855,7 +922,7 @@ func file_store_proto_init() {
 		(*StoreRequest_Opening)(nil),
 		(*StoreRequest_Headers)(nil),
 		(*StoreRequest_Envelopes)(nil),
-		(*StoreRequest_MatchQuery)(nil),
+		(*StoreRequest_MatchSearch)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -863,7 +930,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,6 +32,14 @@ type Query struct {
 	Height uint64
 }
 
+// Search is a Query with the request IDs from which its lookup keys derive. A party can
+// answer it without the envelope, whose block it may not have received yet, or have deleted.
+type Search struct {
+	Query
+	IDs                  [][]byte
+	IncludesAllSpellings bool
+}
+
 // Answer repeats its Question, so that it can never be counted for another one.
 type Answer struct {
 	Question

@@ -1,6 +1,7 @@
 package matches
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 
@@ -45,6 +46,20 @@ func TestTallyIgnoresOtherAnswers(t *testing.T) {
 		if tally.AddAnswer(test.from, none) {
 			t.Errorf("%s completes the proof of two parties", name)
 		}
+	}
+}
+
+func TestSearchHasAtMostTheIDsOfOneEnvelope(t *testing.T) {
+	search := Search{Query{question, 9}, slices.Repeat([][]byte{make([]byte, 255)}, maxSearchIDs), true}
+	if decoded, err := DecodeSearch(search.Encode()); err != nil || !reflect.DeepEqual(decoded, search) {
+		t.Errorf("the largest search decodes to another one, with error %v", err)
+	}
+	if byteCount := proto.Size(&wire.MatchSearch{Ids: search.IDs}); byteCount != MaxSearchIDBytes {
+		t.Errorf("its IDs have %d bytes, expected MaxSearchIDBytes, which is %d", byteCount, MaxSearchIDBytes)
+	}
+	search.IDs = append(search.IDs, nil)
+	if _, err := DecodeSearch(search.Encode()); err == nil {
+		t.Errorf("a search with %d IDs is accepted", len(search.IDs))
 	}
 }
 

@@ -2,6 +2,7 @@ package matches
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
@@ -9,6 +10,13 @@ import (
 
 // MaxPerMessage bounds the queries, and the answers, of one message.
 const MaxPerMessage = 256
+
+const (
+	// maxSearchIDs allows a `replaces` in each request of an envelope.
+	maxSearchIDs = 2 * protocol.MaxEnvelopeRequests
+	// MaxSearchIDBytes bounds the encoded IDs of a Search. Each has a tag and a length of up to 3 bytes together.
+	MaxSearchIDBytes = maxSearchIDs * (3 + math.MaxUint8)
+)
 
 func (q Question) encode() *wire.MatchQuestion {
 	return &wire.MatchQuestion{TreeSize: q.Prefix.Size, Root: q.Prefix.Root[:], Digest: q.Digest[:], KeysDigest: q.KeysDigest[:]}
@@ -32,6 +40,20 @@ func (q Query) Encode() *wire.MatchQuery {
 func DecodeQuery(encoded *wire.MatchQuery) (Query, error) {
 	question, err := decodeQuestion(encoded.GetQuestion())
 	return Query{question, encoded.GetHeight()}, err
+}
+
+// Encode returns the message for s.
+func (s Search) Encode() *wire.MatchSearch {
+	return &wire.MatchSearch{Query: s.Query.Encode(), Ids: s.IDs, IncludesAllSpellings: s.IncludesAllSpellings}
+}
+
+// DecodeSearch is the inverse of Search.Encode.
+func DecodeSearch(encoded *wire.MatchSearch) (Search, error) {
+	if idCount := len(encoded.GetIds()); idCount > maxSearchIDs {
+		return Search{}, fmt.Errorf("a match search has %d request IDs, expected at most %d", idCount, maxSearchIDs)
+	}
+	query, err := DecodeQuery(encoded.GetQuery())
+	return Search{query, encoded.GetIds(), encoded.GetIncludesAllSpellings()}, err
 }
 
 // Encode returns the message for a.

@@ -171,5 +171,5 @@ func (h *Host) searchForMatches(ctx context.Context, peer protocol.PartyID) {
 	}
 }
 
-// GetMatchSource returns what answers the queries on the store lane.
-func (h *Host) GetMatchSource() transfer.MatchSource { return h.resolver.AnswerStored }
+// GetMatchSource returns what answers the searches on the store lane.
+func (h *Host) GetMatchSource() transfer.MatchSource { return h.resolver.AnswerSearch }

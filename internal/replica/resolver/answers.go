@@ -83,3 +83,18 @@ func (r *Resolver) AnswerStored(ctx context.Context, query matches.Query) (answe
 	answer = r.answerFromProbe(ctx, r.machine.Prepare(envelope), query.Question, storage.ReachBackground)
 	return answer, readBytes + bytesPerSearch*len(envelope.Requests)
 }
+
+// AnswerSearch is AnswerStored for a joiner's replay. It needs no block: a joiner serves none while it replays, so
+// this party may never get it, and a joiner can return after this party has deleted it.
+func (r *Resolver) AnswerSearch(ctx context.Context, search matches.Search) (answer matches.Answer, readBytes int) {
+	if answer = r.NewRecordReader().Answer(search.Query); answer.IsKnown || !r.store.HasIndexedPrefix(search.Prefix) {
+		return answer, 0
+	}
+	startProbe := r.store.ProbeRequests
+	if search.IncludesAllSpellings {
+		startProbe = r.store.ProbeAllSpellings
+	}
+	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
+	defer cancel()
+	return r.store.AnswerFromProbe(ctx, startProbe(search.IDs), search.Question, storage.ReachBackground), bytesPerSearch * len(search.IDs)
+}

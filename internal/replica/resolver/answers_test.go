@@ -1,6 +1,7 @@
 package resolver_test
 
 import (
+	"bytes"
 	"log/slog"
 	"slices"
 	"testing"
@@ -74,6 +75,22 @@ func TestEnvelopeThatWasNotSearchedIsSearchedForTheAnswer(t *testing.T) {
 		if answer, _ := s.AnswerStored(t.Context(), changed); answer.IsKnown {
 			t.Errorf("a query for %s gets the answer %+v", name, answer)
 		}
+	}
+}
+
+func TestSearchIsAnsweredWithoutItsBlock(t *testing.T) {
+	s := newStoredEnvelope(t)
+	assert.RequireNoError(t, s.store.SaveResolutions(s.block, []*storage.Probe{s.machine.GetProbe(s.prepared)}))
+	size, root := s.store.GetTreeHead()
+	recorded := s.store.ReadResolutions(s.block)[s.prepared.Envelope.Digest]
+	question := matches.Question{Prefix: matches.Prefix{Size: size, Root: root}, Digest: recorded.Digest, KeysDigest: recorded.KeysDigest}
+	search := matches.Search{Query: matches.Query{Question: question, Height: 2}, IDs: bytes.Fields([]byte("fresh second retried first"))}
+	if answer, readBytes := s.AnswerSearch(t.Context(), search); !answer.IsKnown || !slices.Equal(answer.Indexes, []uint64{1, 2}) || readBytes == 0 {
+		t.Errorf("the answer is %+v for %d bytes, expected the replaced and the retried entry, at a cost", answer, readBytes)
+	}
+	search.IDs = search.IDs[:3]
+	if answer, _ := s.AnswerSearch(t.Context(), search); answer.IsKnown {
+		t.Errorf("a search whose IDs are not those of its keys digest gets the answer %+v", answer)
 	}
 }
 

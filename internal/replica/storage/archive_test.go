@@ -102,7 +102,7 @@ func TestTagsExcludeOnlyFalseCandidates(t *testing.T) {
 	}
 	// A fresh ID whose fingerprint is that of a deleted entry needs no bucket.
 	probe := &Probe{ids: [][]byte{[]byte("fresh")}}
-	probe.setKeys(false)
+	probe.setKeys()
 	candidates, _, err := s.ids.SearchRuns([]uint64{s.ids.ComputeFingerprint(s.chain.ids[100])})
 	if err != nil || len(candidates) != 1 || len(s.selectCandidates(probe, candidates, 0, s.GetSize())) > 0 {
 		t.Errorf("the false candidates %v are kept, with error %v", candidates, err)

@@ -48,7 +48,7 @@ type requestIndex struct {
 	resolutions  *resolutionTable
 	prefixRoots  prefixRoots
 	// fetchAnswer is Options.FetchAnswer.
-	fetchAnswer func(context.Context, matches.Query) (matches.Answer, error)
+	fetchAnswer func(context.Context, matches.Search) (matches.Answer, error)
 	// canonicalKeysBegin is the index after the rules entry of block version 5, or 0 while there is none.
 	// The writer sets it before that entry is readable, and each later snapshot holds it.
 	canonicalKeysBegin atomic.Uint64

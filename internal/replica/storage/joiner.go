@@ -64,8 +64,12 @@ func (x *requestIndex) needsRecentIndex() bool {
 	if gap == 0 || x.peers == nil || x.canonicalKeysBegin.Load() == 0 {
 		return false
 	}
+	return gap >= x.limits.minJoinerGap || x.hasRecentIndex()
+}
+
+func (x *requestIndex) hasRecentIndex() bool {
 	_, err := os.Stat(x.getRecentIndexPath())
-	return gap >= x.limits.minJoinerGap || !errors.Is(err, fs.ErrNotExist)
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // startIndex returns once the live index covers the end of the opened snapshot.
@@ -73,17 +77,25 @@ func (x *requestIndex) startIndex() error {
 	// The comparison can need peers, so a joiner leaves it to the backfill. It can also clear the index.
 	if !x.needsRecentIndex() {
 		if err := x.verifyMainIndex(); err != nil {
-			return err
+			return x.explainMissingEntries(err)
 		}
 	}
 	if x.needsRecentIndex() {
 		return x.openRecentIndex()
 	}
 	if err := x.completeMainIndex(); err != nil {
-		return fmt.Errorf("the store lacks entries of its snapshot, which a running replica fetches: %w", err)
+		return fmt.Errorf("the store lacks entries of its snapshot, which a running replica fetches: %w", x.explainMissingEntries(err))
 	}
 	close(x.completed)
 	return x.checkWrite(os.RemoveAll(x.getRecentIndexPath()))
+}
+
+// explainMissingEntries keeps an offline command from reporting the entries that a joiner has yet to fetch as corrupt.
+func (x *requestIndex) explainMissingEntries(err error) error {
+	if !errors.Is(err, ErrCorrupt) || !x.hasRecentIndex() {
+		return err
+	}
+	return fmt.Errorf("%w: the party is a joiner; start its replica, and wait until `custody status` shows that it is complete", ErrUnavailable)
 }
 
 // openRecentIndex divides the memory for filters equally between the two indexes.

@@ -192,6 +192,17 @@ func TestStartWaitsForShortGapAndEarlierRules(t *testing.T) {
 	}
 }
 
+func TestOfflineCommandDoesNotCallAJoinerCorrupt(t *testing.T) {
+	chain := newVersion5Chain(21, 80)
+	source, directory := openTestStore(t, chain.buildStore(t, 70)), t.TempDir()
+	copyTestSnapshot(t, source, 70, directory)
+	assert.RequireNoError(t, openJoiner(t, directory, newGatedPeers(t, source)).Close())
+	if _, err := openOffline(directory, Options{Logger: slog.New(slog.DiscardHandler)}, getJoinerLimits()); !errors.Is(err, ErrUnavailable) || errors.Is(err, ErrCorrupt) {
+		t.Fatalf("opening a joiner's store offline has error %v, expected ErrUnavailable and no corruption", err)
+	}
+	chain.requireJoiner(t, openJoiner(t, directory, newGatedPeers(t, source)), 70)
+}
+
 func TestLostIndexIsRebuiltWithoutPeers(t *testing.T) {
 	chain := newVersion5Chain(25, 50)
 	directory, peers := chain.buildStore(t, 40), newTestPeers(t, nil)

@@ -57,7 +57,7 @@ type Options struct {
 	// Archive may be nil. A store without Peers only reads it.
 	Archive *ArchiveOptions
 	// FetchAnswer, unless nil, returns an answer that three peers give. A joiner needs it to replay a block without a resolution record.
-	FetchAnswer func(context.Context, matches.Query) (matches.Answer, error)
+	FetchAnswer func(context.Context, matches.Search) (matches.Answer, error)
 	// IsForeignState, unless nil, reports whether the state in a snapshot is of another cluster.
 	IsForeignState func(state []byte) bool
 	// FilterBytes is the memory for the filters of the request ID index, or 0 for half of the machine's or cgroup's.

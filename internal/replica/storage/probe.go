@@ -35,8 +35,9 @@ type Match struct {
 // Probe is a lookup of request IDs. It is safe for concurrent use.
 type Probe struct {
 	// running ends with the first search, which sets the keys.
-	running sync.WaitGroup
-	ids     [][]byte
+	running              sync.WaitGroup
+	ids                  [][]byte
+	includesAllSpellings bool
 	// keys holds the canonical form of each ID, and then the spellings that only an entry from before
 	// block version 5 can have as its key. earlierKeyPositions holds the position of the ID of each of those.
 	keys                [][]byte
@@ -91,10 +92,10 @@ func (x *requestIndex) ProbeAllSpellings(ids [][]byte) *Probe {
 
 // startProbe makes no search if recorded, which may be nil, is for the same keys.
 func (x *requestIndex) startProbe(ids [][]byte, includesAllSpellings bool, recorded *Resolution) *Probe {
-	probe := &Probe{ids: ids}
+	probe := &Probe{ids: ids, includesAllSpellings: includesAllSpellings}
 	x.probePermits <- struct{}{}
 	probe.running.Go(func() {
-		probe.setKeys(includesAllSpellings)
+		probe.setKeys()
 		if recorded != nil && recorded.KeysDigest == probe.getKeysDigest() {
 			probe.findings.Store(recorded.buildFindings(x.log.GetSize()))
 		} else if found, err := x.searchRuns(probe); err == nil {
@@ -290,8 +291,8 @@ func readInParallel(reader *logReader, indexes []uint64) ([]SaltedEntry, error) 
 }
 
 func (x *requestIndex) findRequest(reader *logReader, id []byte) (index uint64, found bool, err error) {
-	probe, isComplete := &Probe{ids: [][]byte{id}}, x.isIndexCompleted()
-	probe.setKeys(true)
+	probe, isComplete := &Probe{ids: [][]byte{id}, includesAllSpellings: true}, x.isIndexCompleted()
+	probe.setKeys()
 	probe.findings.Store(&findings{end: x.getLiveIndex().GetBegin()})
 	result, err := x.findAll(reader, probe, x.log.GetSize())
 	if err != nil {

@@ -116,14 +116,35 @@ func (x *requestIndex) CompleteProbe(ctx context.Context, probe *Probe, notAfter
 func (x *requestIndex) ResolveStored(probe *Probe, envelope *protocol.Envelope, height uint64) error {
 	return x.retryUntilDone("find the entries of a stored envelope's request IDs", func() error {
 		if state := x.InspectProbe(probe, envelope.NotAfterMS); state.Prefix.Size > 0 && x.fetchAnswer != nil {
-			answer, err := x.fetchAnswer(x.ctx, matches.Query{Question: matches.Question{Prefix: state.Prefix, Digest: envelope.Digest, KeysDigest: state.KeysDigest}, Height: height})
-			if err != nil {
+			query := matches.Query{Question: matches.Question{Prefix: state.Prefix, Digest: envelope.Digest, KeysDigest: state.KeysDigest}, Height: height}
+			if err := x.waitForAnswer(probe, query); err != nil {
 				return err
 			}
-			x.AddAnswer(probe, answer)
 		}
 		return x.CompleteProbe(x.ctx, probe, envelope.NotAfterMS, ReachIntake)
 	})
+}
+
+// waitForAnswer returns nil once probe has the peers' answer to query, or once the own index is complete.
+// No peer may ever answer, since all of them can be joiners that wait in the same way.
+func (x *requestIndex) waitForAnswer(probe *Probe, query matches.Query) error {
+	ctx, cancel := context.WithCancel(x.ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-x.completed:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	answer, err := x.fetchAnswer(ctx, matches.Search{Query: query, IDs: probe.ids, IncludesAllSpellings: probe.includesAllSpellings})
+	if x.isIndexCompleted() {
+		return nil
+	}
+	if err == nil {
+		x.AddAnswer(probe, answer)
+	}
+	return err
 }
 
 // HasIndexedPrefix reports whether this party may answer a question about prefix: its own index covers

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"reflect"
@@ -143,6 +144,29 @@ func TestMissingAnswerOrChunkIsNoAbsence(t *testing.T) {
 	if state := f.joiner.InspectProbe(probe, 0); state.IsResolved() {
 		t.Fatal("the probe is resolved without its chunk")
 	}
+}
+
+// All parties can be joiners that replay a block without its record, and then none answers.
+func TestReplayWithoutAnswersEndsWithTheBackfill(t *testing.T) {
+	f := newJoinerFixture(t)
+	f.joiner.fetchAnswer = func(ctx context.Context, _ matches.Search) (matches.Answer, error) {
+		close(f.gate.open)
+		<-ctx.Done()
+		return matches.Answer{}, ctx.Err()
+	}
+	probe := f.joiner.ProbeRequests(convertIDs("id-0", "fresh"))
+	assert.RequireNoError(t, f.joiner.ResolveStored(probe, new(protocol.Envelope), 2))
+	f.requireIndexes(probe, "id-0", "")
+}
+
+func TestReplayAsksWithTheEnvelopesIDs(t *testing.T) {
+	f := newJoinerFixture(t)
+	f.joiner.fetchAnswer = func(ctx context.Context, search matches.Search) (matches.Answer, error) {
+		return f.peer.AnswerFromProbe(ctx, f.peer.startProbe(search.IDs, search.IncludesAllSpellings, nil), search.Question, ReachLocal), nil
+	}
+	probe := f.joiner.ProbeAllSpellings(convertIDs(formatUUID(1), "fresh"))
+	assert.RequireNoError(t, f.joiner.ResolveStored(probe, new(protocol.Envelope), 2))
+	f.requireIndexes(probe, formatUpperUUID(1), "")
 }
 
 func TestThreeFalseAnswersStopTheJoiner(t *testing.T) {

@@ -35,7 +35,7 @@ func (x *requestIndex) computeEntryFingerprint(target *idindex.Index, index uint
 
 // setKeys sets the canonical form of each ID, and then its own spelling or all of them. It
 // does so under all rules, because those of version 5 may start before the probe is resolved.
-func (p *Probe) setKeys(includesAllSpellings bool) {
+func (p *Probe) setKeys() {
 	p.keys = slices.Clone(p.ids)
 	var buffer []byte
 	for position, id := range p.ids {
@@ -46,7 +46,7 @@ func (p *Probe) setKeys(includesAllSpellings bool) {
 			p.keys[position] = buffer[start:]
 			p.addEarlierKey(position, id)
 		}
-		if !includesAllSpellings {
+		if !p.includesAllSpellings {
 			continue
 		}
 		for _, spelling := range receipt.ListUUIDSpellings(string(id)) {

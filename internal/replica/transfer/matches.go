@@ -8,22 +8,22 @@ import (
 	"github.com/purlane/custody/internal/replica/matches"
 )
 
-// MatchSource answers a joiner's query for an envelope of a stored block. readBytes is charged to the joiner.
-type MatchSource func(ctx context.Context, query matches.Query) (answer matches.Answer, readBytes int)
+// MatchSource answers a joiner's search for an envelope that it replays. readBytes is charged to the joiner.
+type MatchSource func(ctx context.Context, search matches.Search) (answer matches.Answer, readBytes int)
 
-func (s *session) answerMatchQuery(encoded *wire.MatchQuery) *wire.MatchAnswer {
-	query, err := matches.DecodeQuery(encoded)
+func (s *session) answerMatchSearch(encoded *wire.MatchSearch) *wire.MatchAnswer {
+	search, err := matches.DecodeSearch(encoded)
 	if err != nil || s.matchSource == nil {
 		return nil
 	}
-	answer, readBytes := s.matchSource(s.ctx, query)
+	answer, readBytes := s.matchSource(s.ctx, search)
 	s.readBytes += readBytes
 	return answer.Encode()
 }
 
-// FetchAnswer returns the answer to query that three peers give, or the error of ctx, which must end with
+// FetchAnswer returns the answer to search that three peers give, or the error of ctx, which must end with
 // the epoch. As for a snapshot, it first waits for four peers that have shown no later epoch.
-func (s *Service) FetchAnswer(ctx context.Context, query matches.Query) (matches.Answer, error) {
+func (s *Service) FetchAnswer(ctx context.Context, search matches.Search) (matches.Answer, error) {
 	if !s.WaitForPeers(ctx, protocol.Quorum-1) {
 		return matches.Answer{}, ctx.Err()
 	}
@@ -35,14 +35,14 @@ func (s *Service) FetchAnswer(ctx context.Context, query matches.Query) (matches
 	}
 	received := make(chan peerAnswer, protocol.PartyCount)
 	s.pollEachPeer(ctx, func(peer protocol.PartyID) (isDone bool) {
-		response, _ := s.fetchFromPeer(ctx, peer, &wire.StoreRequest{Body: &wire.StoreRequest_MatchQuery{MatchQuery: query.Encode()}})
+		response, _ := s.fetchFromPeer(ctx, peer, &wire.StoreRequest{Body: &wire.StoreRequest_MatchSearch{MatchSearch: search.Encode()}})
 		answer, err := matches.DecodeAnswer(response.GetMatchAnswer())
 		if err == nil && answer.IsKnown {
 			received <- peerAnswer{peer, answer}
 		}
 		return err == nil && answer.IsKnown
 	})
-	for tally := matches.NewTally(query.Question); ; {
+	for tally := matches.NewTally(search.Question); ; {
 		select {
 		case <-ctx.Done():
 			return matches.Answer{}, ctx.Err()

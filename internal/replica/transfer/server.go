@@ -9,11 +9,13 @@ import (
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/matches"
 	"github.com/purlane/custody/internal/replica/storage"
 )
 
 const (
-	maxRequestBytes = 16 << 10
+	// Only a match search is larger than 16 KiB.
+	maxRequestBytes = 16<<10 + matches.MaxSearchIDBytes
 	// A response ends with the record that reaches a limit between these two.
 	minResponseBytes = 256 << 10
 	maxResponseBytes = 4 << 20
@@ -101,8 +103,8 @@ func (s *session) buildResponse(request *wire.StoreRequest, byteLimit int) *wire
 		}
 	case *wire.StoreRequest_Envelopes:
 		response.Frames = s.readEnvelopes(body.Envelopes)
-	case *wire.StoreRequest_MatchQuery:
-		response.MatchAnswer = s.answerMatchQuery(body.MatchQuery)
+	case *wire.StoreRequest_MatchSearch:
+		response.MatchAnswer = s.answerMatchSearch(body.MatchSearch)
 	case *wire.StoreRequest_ListSnapshots:
 		absence := s.store.GetAbsence()
 		response.LastAbsentHeight, response.ArchivedHeight = absence.LastHeight, absence.ArchivedHeight
