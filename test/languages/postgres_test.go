@@ -38,7 +38,8 @@ func startDatabase(t *testing.T) database {
 		assert.RequireNoError(t, os.Chown(directory, nobody, nobody))
 	}
 	newCommand := func(program string, arguments ...string) *exec.Cmd {
-		command := exec.Command(program, arguments...)
+		// The server's user may be unable to read a link in the PATH.
+		command := exec.Command(assert.RequireValue(filepath.EvalSymlinks(assert.RequireValue(exec.LookPath(program)))), arguments...)
 		command.Dir, command.SysProcAttr, command.Stderr = directory, attributes, t.Output()
 		return command
 	}
