@@ -21,7 +21,8 @@ func (l *Ledger) parseKeys() (*KeyList, error) {
 }
 
 // SetKeys replaces the key list. It refuses to give up a part of a listed key's sole period in
-// which the ledger may have accepted a payout, which the key's next bank would pay again.
+// which the ledger may have accepted a payout, which the key's next bank would pay again. It also
+// refuses to make the bank a key's sole one by the removal of that key's line.
 func (l *Ledger) SetKeys(keys *KeyList) error {
 	if keys.text == l.keysText && keys.Path == l.keysPath {
 		return l.err
@@ -31,6 +32,9 @@ func (l *Ledger) SetKeys(keys *KeyList) error {
 		return err
 	}
 	if err := l.checkLostPeriods(known, keys); err != nil {
+		return err
+	}
+	if err := known.checkInheritedPeriods(keys); err != nil {
 		return err
 	}
 	return l.commitRecords(record{Keys: keys.text, KeysPath: keys.Path})

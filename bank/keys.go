@@ -243,11 +243,30 @@ func (l *KeyList) listLostPeriods(next *KeyList, name string) []period {
 	if !next.hasKey(name) {
 		return nil
 	}
-	remaining := l.findPeriods(name)
-	for _, kept := range next.findPeriods(name) {
-		remaining = subtractPeriod(remaining, kept)
+	return subtractPeriods(l.findPeriods(name), next.findPeriods(name))
+}
+
+// checkInheritedPeriods returns an error if next removes a key's own sole periods, and those of its namespace
+// then cover a time that they excluded. Another bank pays the key's payouts of that time.
+func (l *KeyList) checkInheritedPeriods(next *KeyList) error {
+	for _, name := range slices.Sorted(maps.Keys(l.solePeriods)) {
+		own := l.solePeriods[name]
+		if len(own) == 0 || len(next.solePeriods[name]) > 0 {
+			continue
+		}
+		if gained := subtractPeriods(next.findPeriods(name), own); len(gained) > 0 {
+			return fmt.Errorf("without its own sole periods, key %q would take the sole periods of %s, and this bank would pay its payouts from %s like the key's other bank; keep its line, and add one for a period in which the key returns",
+				name, next.findNamespace(name), gained[0].from.Format(time.RFC3339Nano))
+		}
 	}
-	return remaining
+	return nil
+}
+
+func subtractPeriods(periods, removed []period) []period {
+	for _, p := range removed {
+		periods = subtractPeriod(periods, p)
+	}
+	return periods
 }
 
 func subtractPeriod(periods []period, removed period) (remaining []period) {

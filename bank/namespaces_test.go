@@ -80,3 +80,33 @@ func TestOneKeyOfANamespaceMovesToAnotherBank(t *testing.T) {
 		}
 	}
 }
+
+func TestRemovingTheLineOfAMovedKeyPaysNothingTwice(t *testing.T) {
+	const namespace = "m-*" + soleSinceJanuary
+	const untilMove, fromMove = "m-7" + soleSinceJanuary + moveTime, "m-7 sole" + moveTime
+	for name, lists := range map[string]struct{ ownLine, otherList string }{
+		"the key has left":   {untilMove, fromMove},
+		"the key has joined": {fromMove, untilMove},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newService(t)
+			own, other := s.createBank(t, ownBank, namespace+"\n"+lists.ownLine), s.createBank(t, otherBank, lists.otherList)
+			var receipts []*receipt.Receipt
+			for _, requestID := range []string{"a", "b", "c", "d"} {
+				receipts = append(receipts, s.signPayout(requestID, setKey("m-7"), setBank("")))
+			}
+			for _, keys := range []string{namespace, namespace + "\nm-7 debits " + ownAccount} {
+				assert.CheckErrorText(t, own.setKeys(keys), `key "m-7" would take the sole periods of m-*`)
+			}
+			earlyBank, lateBank := own, other
+			if lists.ownLine == fromMove {
+				earlyBank, lateBank = other, own
+			}
+			earlyBank.checkOutcomes(receipts, accepted, accepted, "sole one", "sole one")
+			lateBank.checkOutcomes(receipts, "sole one", "sole one", accepted, accepted)
+			// A line that states the namespace's periods is redundant.
+			assert.RequireNoError(t, own.setKeys(namespace+"\nm-7"+soleSinceJanuary))
+			assert.RequireNoError(t, own.setKeys(namespace))
+		})
+	}
+}
