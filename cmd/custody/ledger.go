@@ -68,7 +68,7 @@ func addPayoutChecks(ctx context.Context, options *payoutfile.ReadOptions, polic
 		}
 	}
 	var derivedIDs []string
-	options.CheckAllPayouts = func() error { return ledger.checkKeysExist(ctx, derivedIDs) }
+	options.FindAbsentKeys = func() ([]string, error) { return ledger.log.FindAbsentKeys(ctx, ledger.checkpoint.Size, derivedIDs) }
 	options.CheckPayout, err = ledger.NewPayoutCheck(submitterID, func(keyID string) { derivedIDs = append(derivedIDs, strings.Clone(keyID)) }, checkApproval)
 	return err
 }

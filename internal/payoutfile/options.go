@@ -30,8 +30,9 @@ type ReadOptions struct {
 	AcceptedValues []string
 	// CheckPayout is optional. It gets each distinct payout, whose row its error invalidates.
 	CheckPayout func(*receipt.Payout) error
-	// CheckAllPayouts is optional. A dry run calls it after the last call of CheckPayout, and before it prints anything.
-	CheckAllPayouts func() error
+	// FindAbsentKeys is optional, and returns those key IDs of the checked payouts that do not exist.
+	// A dry run calls it after the last call of CheckPayout, and before it prints anything.
+	FindAbsentKeys func() ([]string, error)
 	// IsSigning refuses a file without rows, and the values that only a backend can sign.
 	IsSigning bool
 	// SpoolDirectory holds the temporary file of the rows. The default is os.TempDir.

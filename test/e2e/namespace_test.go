@@ -26,7 +26,7 @@ func TestNewKeyIsPaidMonitoredAndReconciledByItsNamespace(t *testing.T) {
 	debt := p.addDebt("first", "Shop")
 	debt.KeyID = "merchant-new"
 	payouts := p.writePayouts("payouts.jsonl", debt)
-	requireOutput(p.runCommand([]int{1}, "sign", "--dry-run", policy, payouts), `key "merchant-new" does not exist`)
+	requireOutput(p.runCommand([]int{1}, "sign", "--dry-run", policy, payouts), `line 1: key "merchant-new" does not exist`)
 	requireOutput(p.callGateway([]int{1}, "sign", "--out", "receipts", payouts), "unknown_key")
 	requireOutput(p.runCommand([]int{2}, "lookup", policy, debt.RequestID), "absent\n")
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/purlane/custody/internal/payoutfile"
@@ -33,13 +34,32 @@ func openUnsignedFile(ctx context.Context, path string, options payoutfile.ReadO
 		file.Close()
 		return nil, payoutfile.NewRefusal(path, file.Summary.Objections)
 	}
-	if options.CheckAllPayouts != nil {
-		if err := options.CheckAllPayouts(); err != nil {
+	if options.FindAbsentKeys != nil {
+		if err := checkKeysExist(file, options.FindAbsentKeys); err != nil {
 			file.Close()
-			return nil, fmt.Errorf("%s: %w", path, err)
+			return nil, payoutfile.NewRefusal(path, err)
 		}
 	}
 	return file, nil
+}
+
+// checkKeysExist returns the RowErrors of the rows whose keys are among the result of findAbsentKeys.
+func checkKeysExist(file *payoutfile.File, findAbsentKeys func() ([]string, error)) error {
+	absentIDs, err := findAbsentKeys()
+	if err != nil || len(absentIDs) == 0 {
+		return err
+	}
+	slices.Sort(absentIDs)
+	problems := new(payoutfile.RowErrors)
+	for row, err := range file.ReadRows() {
+		if err != nil {
+			return err
+		}
+		if _, isAbsent := slices.BinarySearch(absentIDs, row.KeyID); isAbsent {
+			problems.AddError(&payoutfile.RowError{Line: row.Line, Cause: fmt.Errorf("key %q does not exist", row.KeyID)})
+		}
+	}
+	return problems
 }
 
 // PrintMessages validates the payout file at path, then writes the record of each row to
