@@ -125,18 +125,22 @@ func TestEarlierProposalUndoesNoRestrictionOfApprovers(t *testing.T) {
 		later   Operation
 		isStale bool
 	}{
-		"removal":                      {[]Operation{restore}, removeX, true},
-		"removal, for another key":     {[]Operation{SetApprovers("", keyB, listApprovers(1, "x"), limitTo("EUR", 1))}, removeX, true},
-		"removal, for a submitter":     {[]Operation{SetApprovers("t", nil, listApprovers(1, "x"), limitTo("EUR", 1))}, removeX, true},
-		"removal, for a replacement":   {replacement, removeX, true},
-		"removal of another approver":  {[]Operation{SetApprovers("", keyA, listApprovers(1, "y"), limitTo("EUR", 1))}, removeX, false},
-		"narrower limit":               {[]Operation{restore}, SetApproverLimits("", keyA, limitTo("EUR", 5)), true},
-		"narrower limit, for limits":   {[]Operation{SetApproverLimits("", keyA, limitTo("EUR", 100))}, SetApproverLimits("", keyA, limitTo("EUR", 5)), true},
-		"narrower limit of the owner":  {[]Operation{restore}, SetLimits("", keyA, limitTo("EUR", 0)), true},
-		"narrower limit of the parent": {[]Operation{SetApprovers("", firstMerchant, listApprovers(1, "x"), limitTo("EUR", 100))}, SetApproverLimits("", merchants, limitTo("EUR", 5)), true},
-		"other approvers":              {[]Operation{restore}, SetApprovers("", keyA, listApprovers(1, "y"), limitTo("EUR", 100)), true},
-		"no approvers":                 {[]Operation{restore}, RemoveLimits("", keyA), true},
-		"another currency":             {[]Operation{restore}, SetApprovers("", keyA, listApprovers(2, "x", "y"), limitTo("USD", 100)), false},
+		"removal":                                 {[]Operation{restore}, removeX, true},
+		"removal, for another key":                {[]Operation{SetApprovers("", keyB, listApprovers(1, "x"), limitTo("EUR", 1))}, removeX, true},
+		"removal, for a submitter":                {[]Operation{SetApprovers("t", nil, listApprovers(1, "x"), limitTo("EUR", 1))}, removeX, true},
+		"removal, for a replacement":              {replacement, removeX, true},
+		"removal of another approver":             {[]Operation{SetApprovers("", keyA, listApprovers(1, "y"), limitTo("EUR", 1))}, removeX, false},
+		"narrower limit":                          {[]Operation{restore}, SetApproverLimits("", keyA, limitTo("EUR", 5)), true},
+		"narrower limit, for limits":              {[]Operation{SetApproverLimits("", keyA, limitTo("EUR", 100))}, SetApproverLimits("", keyA, limitTo("EUR", 5)), true},
+		"narrower limit of the owner":             {[]Operation{restore}, SetLimits("", keyA, limitTo("EUR", 0)), true},
+		"narrower limit of the parent":            {[]Operation{SetApprovers("", firstMerchant, listApprovers(1, "x"), limitTo("EUR", 100))}, SetApproverLimits("", merchants, limitTo("EUR", 5)), true},
+		"limit of a derived key":                  {[]Operation{SetApprovers("", merchants, listApprovers(1, "x"), limitTo("EUR", 100))}, SetLimits("", firstMerchant, limitTo("EUR", 0)), true},
+		"limit of a derived key, for limits":      {[]Operation{SetApproverLimits("", merchants, limitTo("EUR", 500))}, SetLimits("", firstMerchant, limitTo("EUR", 0)), true},
+		"limit of a derived key, for the default": {[]Operation{SetLimits("", merchants, limitTo("EUR", 500))}, SetLimits("", firstMerchant, limitTo("EUR", 0)), false},
+		"freeze of a derived key":                 {[]Operation{SetApproverLimits("", merchants, limitTo("EUR", 500))}, FreezeKeys(firstMerchant), false},
+		"other approvers":                         {[]Operation{restore}, SetApprovers("", keyA, listApprovers(1, "y"), limitTo("EUR", 100)), true},
+		"no approvers":                            {[]Operation{restore}, RemoveLimits("", keyA), true},
+		"another currency":                        {[]Operation{restore}, SetApprovers("", keyA, listApprovers(2, "x", "y"), limitTo("USD", 100)), false},
 	} {
 		ledger := newApproverLedger(t)
 		tested := writeOnline(ledger, test.tested...)

@@ -98,6 +98,9 @@ func (p *permissions) listRevisions(operation *Operation, addsSubmitter bool) (r
 				revisions = append(revisions, p.keys[parent.ordinal].limitsRevision)
 			}
 		}
+		if (kind == KindSetApprovers || kind == KindSetApproverLimits) && operation.namesNamespace() {
+			return append(revisions, p.listExceptionRevisions(operation.keyIDs)...)
+		}
 	case kindSpecs[kind].hasOwner:
 		return append(revisions, submitter.limitsRevision)
 	case kind == KindRotateSubmitter:
@@ -110,6 +113,23 @@ func (p *permissions) listRevisions(operation *Operation, addsSubmitter bool) (r
 		return []uint64{submitter.lastWithdrawalMS, submitter.prefixSinceMS, submitter.limitsRevision}
 	case kind == KindChangeMembers:
 		return []uint64{p.lastChangeMS}
+	}
+	return revisions
+}
+
+// listExceptionRevisions returns the revisions of the own limits of the keys in the named
+// namespaces. The approvers of a namespace lift those limits too.
+func (p *permissions) listExceptionRevisions(names []string) (revisions []uint64) {
+	isNamed := map[*Namespace]bool{}
+	for _, name := range names {
+		if namespace := p.FindNamespace([]byte(name)); namespace != nil && isNamespaceName(name) {
+			isNamed[namespace] = true
+		}
+	}
+	for ordinal, name := range p.keyIDs {
+		if revision := p.keys[ordinal].limitsRevision; revision != 0 && isNamed[p.findParent(name)] {
+			revisions = append(revisions, revision)
+		}
 	}
 	return revisions
 }
