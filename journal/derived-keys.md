@@ -13,6 +13,8 @@ cluster had at most 100,000. The target is ten million. [Derived keys](../docs/d
 | The coordinator adds c·t to the sum, as in BIP 445. | Signers and blame would not change at all. But the released SDK would add nothing, and could not sign with a derived key. Not built. |
 | **Each signer adds c·λᵢ·t to its finished share.** | The term is public, so no derived secret exists. The shares are those of an ordinary key, and the released gateway signs with them. |
 
+Since `1f31f5f` a signer adds t to its secret instead, inside the function whose stack is erased. The share is the same, and that sum reveals no more than the secret does.
+
 The coordinator's verifier checks the subgroup of each public key once, and caches 131,072 keys, which a million active keys would overflow. It now subtracts c·t and verifies against the root, so all keys of a
 namespace share one term of the batch and no cache entry.
 

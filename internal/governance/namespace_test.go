@@ -203,3 +203,10 @@ func TestDescriptionSaysThatNewKeysMultiplyALimit(t *testing.T) {
 		t.Errorf("the description lacks %q or has %q:\n%s", multiplied, unlimited, text)
 	}
 }
+
+func TestDescriptionStatesTheMemoryOfMaxKeys(t *testing.T) {
+	const expected = "about 1900 MB of each replica's memory, or 12900 MB"
+	if text := proposeAt(startTime, CreateNamespace("m-", 10_000_000)).Describe(cluster.Genesis); !strings.Contains(text, expected) {
+		t.Errorf("the description lacks %q:\n%s", expected, text)
+	}
+}

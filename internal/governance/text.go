@@ -113,7 +113,7 @@ func (o *Operation) describeNamespaces(text *strings.Builder) {
 	const multiplied = "so new keys multiply it, unless their submitter has a limit of its own"
 	switch o.Kind {
 	case KindCreateNamespace:
-		writeField(text, "max keys", fmt.Sprint(o.MaxKeys))
+		writeField(text, "max keys", fmt.Sprint(o.MaxKeys), describeKeyMemory(o.MaxKeys))
 		writeField(text, "effect", "a submitter that is granted the namespace creates keys in it without the operators", "a limit of the namespace applies to each key, "+multiplied)
 	case KindGrantKeys:
 		writeField(text, "namespace", "the submitter can create keys in it and use all its keys, including any that were withdrawn singly", "its limit applies to each key, "+multiplied)
@@ -128,6 +128,13 @@ func (o *Operation) describeNamespaces(text *strings.Builder) {
 	default:
 		writeField(text, "namespace", "this covers all its keys, and the creation of new ones")
 	}
+}
+
+// describeKeyMemory uses the sizes of docs/reference/sizing.md.
+func describeKeyMemory(keyCount uint64) string {
+	const idleKeySize, busyKeySize = 190, 1290
+	return fmt.Sprintf("they take about %d MB of each replica's memory, or %d MB if all sign under a limit in every quarter hour; no key can be deleted",
+		(keyCount*idleKeySize+999_999)/1e6, (keyCount*busyKeySize+999_999)/1e6)
 }
 
 func (o *Operation) describeFields(text *strings.Builder) {
