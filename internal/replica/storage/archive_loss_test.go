@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/purlane/custody/internal/platform/durable/durabletest"
@@ -83,4 +84,46 @@ func TestUnreadableObjectIsReplaced(t *testing.T) {
 	waitForCompleteness(t, s.Store, true)
 	s.reopen(nil)
 	s.requireAllReadable()
+}
+
+// The operator has moved a deleted segment back from the archive, whose catalog still lists it.
+func TestRestoredSegmentIsUploadedBeforeItsDeletion(t *testing.T) {
+	t.Parallel()
+	s := newAgedStore(t, getAgedChain())
+	assert.RequireNoError(t, errors.Join(
+		os.Rename(getSegmentPath(s.bucket.directory, "", 0), getSegmentPath(s.directory, chainDirectory, 0)),
+		os.Rename(getSegmentPath(s.bucket.directory, "log/level-0", 0), getSegmentPath(s.directory, "log/level-0", 0)),
+	))
+	s.runArchiver()
+	s.requireDeleted()
+	s.reopen(nil)
+	s.requireAllReadable()
+}
+
+// No peer has the blocks. A damaged header loses none, and a foreign block keeps its segment.
+func TestChainSegmentIsDeletedOnlyWithAllItsBlocks(t *testing.T) {
+	t.Parallel()
+	original := newSealedStore(t, getAgedChain())
+	for name, test := range map[string]struct {
+		damage            func(s *archivedStore)
+		isDeletionAllowed bool
+	}{
+		"damaged header": {func(s *archivedStore) { flipBit(t, getSegmentPath(s.directory, chainDirectory, 0), 3) }, true},
+		"foreign block": {func(s *archivedStore) {
+			table, foreign := newChainTable(s.directory, blocksPerRange), &storedBlock{FinalizedBlock: newEmptyBlock(500)}
+			assert.RequireNoError(t, errors.Join(table.Put(500, assert.RequireValue(foreign.marshalRecord())), table.Close()))
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := original.copyStore(t)
+			test.damage(s)
+			s.reopen(nil)
+			assert.RequireNoError(t, errors.Join(s.restoreSegment(1), s.runToDeletion()))
+			if isDeleted := slices.Contains(s.listDeletedObjects(), "00000000.segment"); isDeleted != test.isDeletionAllowed {
+				t.Errorf("isDeleted is %t, expected %t", isDeleted, test.isDeletionAllowed)
+			}
+			s.reopen(nil)
+			s.requireAllReadable()
+		})
+	}
 }

@@ -22,11 +22,15 @@ type Reader struct {
 	index *requestIndex
 	// lastFetched serves consecutive messages from one block of a source. It is not verified.
 	lastFetched atomic.Pointer[storedBlock]
+	// archiver may be nil. It and the next two fields serve ReadRequestEnvelope.
+	archiver      *archiver
+	lastDigests   atomic.Pointer[segmentDigests]
+	lastAuthentic atomic.Pointer[storedBlock]
 }
 
 // NewReader returns a reader whose remote reads end with ctx.
 func (s *Store) NewReader(ctx context.Context, reach Reach) *Reader {
-	return &Reader{logReader: s.newLogReader(ctx, reach), chain: s.chainStore, index: s.requestIndex}
+	return &Reader{logReader: s.newLogReader(ctx, reach), chain: s.chainStore, index: s.requestIndex, archiver: s.archiver}
 }
 
 // ReadRecords is Reader.ReadRecords with ReachLocal.
@@ -66,26 +70,6 @@ func (r *Reader) ReadRecords(indexes []uint64) ([]Record, error) {
 		}
 	}
 	return records, nil
-}
-
-// ReadRequestEnvelope returns the bytes of the envelope that logged the request at index, and the offset of its
-// salt and message there. If a source supplied the block, only that salt and message are verified.
-func (r *Reader) ReadRequestEnvelope(index uint64) (envelope []byte, openingOffset int, err error) {
-	request, err := r.readLeaf(index)
-	if err != nil {
-		return nil, 0, err
-	}
-	opening := request.opening
-	if envelope, err = r.chain.ReadEnvelope(opening.height, int(opening.position)); err == nil {
-		return envelope, int(opening.offset), nil
-	}
-	if _, fetchErr := r.readOpening(request); fetchErr != nil {
-		return nil, 0, fetchErr
-	}
-	if block := r.lastFetched.Load(); block != nil && block.Block.Height == opening.height {
-		envelope, err = block.decodeEnvelope(int(opening.position))
-	}
-	return envelope, int(opening.offset), err
 }
 
 // FetchOpenings returns the salt and message of each request at indexes, or nil for one that no source supplies before ctx ends.

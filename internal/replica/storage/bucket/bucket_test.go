@@ -3,11 +3,17 @@ package bucket_test
 import (
 	"bytes"
 	"context"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"log"
 	"math/rand/v2"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -83,6 +89,24 @@ func TestUploadIsPaced(t *testing.T) {
 	if err := putBytes(ctx, bucket.NewDirectory(t.TempDir(), 1), "object", make([]byte, 1<<20)); err == nil {
 		t.Error("a megabyte was uploaded within its timeout at one byte a second")
 	}
+}
+
+func TestS3OverTLS(t *testing.T) {
+	server := s3server.Start(t)
+	proxy := httptest.NewUnstartedServer(httputil.NewSingleHostReverseProxy(server.Endpoint))
+	proxy.Config.ErrorLog = log.New(io.Discard, "", 0)
+	proxy.StartTLS()
+	defer proxy.Close()
+	location := bucket.S3Location{
+		Endpoint: assert.RequireValue(url.Parse(proxy.URL)), Region: s3server.Region, Bucket: s3server.Bucket, Prefix: "party-1/",
+		AccessKeyID: s3server.AccessKeyID, SecretAccessKey: s3server.SecretAccessKey,
+	}
+	assert.CheckErrorText(t, putBytes(t.Context(), assert.RequireValue(bucket.NewS3(location, 0)), "object", []byte{1}), "unknown authority")
+
+	authorityPath := filepath.Join(t.TempDir(), "authority.pem")
+	assert.RequireNoError(t, os.WriteFile(authorityPath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: proxy.Certificate().Raw}), 0o600))
+	t.Setenv("SSL_CERT_FILE", authorityPath)
+	checkContract(t, assert.RequireValue(bucket.NewS3(location, 1<<30)), 20<<20, 3)
 }
 
 func TestS3(t *testing.T) {
