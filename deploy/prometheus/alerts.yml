@@ -195,16 +195,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The token {{ $labels.token }} of {{ $labels.instance }} has less than a week left; replace or delete it."
+          runbook: tokens-and-approval-services
       - alert: CustodyApprovalsUndecided
         expr: increase(custody_gateway_approver_answers_total{outcome="undecided"}[4m]) > 0
         labels: {severity: critical}
         annotations:
           summary: "An approval service of {{ $labels.instance }}, or its endpoint, does not answer."
+          runbook: tokens-and-approval-services
       - alert: CustodyApproverReloadFailed
         expr: custody_approver_reload_failed == 1
         labels: {severity: critical}
         annotations:
           summary: "The approval service on {{ $labels.instance }} still uses its earlier allowlist; its log names the cause."
+          runbook: tokens-and-approval-services
 
   - name: custody-monitor
     rules:

@@ -313,14 +313,14 @@ tests:
         eval_time: 23m
         exp_alerts:
           - exp_labels: {instance: a, token: support, severity: warning}
-            exp_annotations: {summary: "The token support of a has less than a week left; replace or delete it."}
+            exp_annotations: {summary: "The token support of a has less than a week left; replace or delete it.", runbook: tokens-and-approval-services}
       - alertname: CustodyApprovalsUndecided
         eval_time: 23m
         exp_alerts:
           - exp_labels: {instance: a, outcome: undecided, severity: critical}
-            exp_annotations: {summary: "An approval service of a, or its endpoint, does not answer."}
+            exp_annotations: {summary: "An approval service of a, or its endpoint, does not answer.", runbook: tokens-and-approval-services}
       - alertname: CustodyApproverReloadFailed
         eval_time: 23m
         exp_alerts:
           - exp_labels: {instance: b, severity: critical}
-            exp_annotations: {summary: "The approval service on b still uses its earlier allowlist; its log names the cause."}
+            exp_annotations: {summary: "The approval service on b still uses its earlier allowlist; its log names the cause.", runbook: tokens-and-approval-services}

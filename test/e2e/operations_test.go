@@ -69,6 +69,7 @@ func checkDocumentedMetrics(t *testing.T, running *cluster.Cluster) {
 	}
 	cluster.RequireNoError(t, monitor.Start())
 	defer monitor.Kill()
+	approver := startApprover(t, running)
 	// A labelled metric appears with its first event.
 	requireSignRefusal(t, running.Client, cluster.NewRequest(cluster.KeyCount), client.CodeUnknownKey)
 	cluster.RequireNoError(t, running.GetParty(7).Pause())
@@ -84,7 +85,7 @@ func checkDocumentedMetrics(t *testing.T, running *cluster.Cluster) {
 	cluster.WaitUntil(t, "the documented metrics", func() error {
 		running.Sign(t, cluster.NewRequest(0))
 		var exported []byte
-		for _, process := range append(running.GetParty(1).ListProcesses(), running.Gateway, monitor) {
+		for _, process := range append(running.GetParty(1).ListProcesses(), running.Gateway, monitor, approver) {
 			metrics, err := clusterstatus.FetchBody(t.Context(), process.AdminURL+"/metrics")
 			if err != nil {
 				return err
