@@ -13,6 +13,8 @@ const (
 	maxInFlightBytes = 128 << 20
 	// minReadCredits lets about 50 small lookups be in flight, however small the grant is.
 	minReadCredits = 80
+	// Reads leave unused writeHeadroomFactor times the credits that the writes have in flight.
+	writeHeadroomFactor = 2
 
 	// maxAnswerGap is the time without an answer after which the cluster is stalled.
 	maxAnswerGap = 500 * time.Millisecond
@@ -129,8 +131,7 @@ func (a *admission) getSpentCredits() float64 {
 	return a.getInFlight().getCost() + float64(a.envelopeCount*credit.EnvelopeCost)
 }
 
-// hasRoom ignores the size of the next call, so that a large one is never refused for its own size. While there is
-// spare capacity, the large calls of a file may together take as much as a single call could.
+// hasRoom ignores the size of the next call, so that a large one is never refused for its own size.
 func (a *admission) hasRoom(now time.Time, class callClass) bool {
 	if a.grant.Limit == 0 || a.getInFlight().byteCount >= maxInFlightBytes || class == classRead && a.hasMessageBacklog {
 		return false
@@ -140,16 +141,31 @@ func (a *admission) hasRoom(now time.Time, class callClass) bool {
 	if class == classRead {
 		reservedLimit = max(reservedLimit, minReadCredits)
 	}
-	if class == classLargeWrite && !a.lacksCapacity(now, class) && !a.isOverloaded(now, queue) {
-		totalLimit = max(totalLimit, credit.MaxCallCost)
+	if !a.lacksCapacity(now, class) && !a.isOverloaded(now, queue) {
+		totalLimit = max(totalLimit, a.getSpareLimit(class))
 	}
 	return a.getSpentCredits() < totalLimit || queue.inFlight.getCost() < reservedLimit
 }
 
+// getSpareLimit returns the cost in flight up to which class is admitted while there is spare capacity.
+// The large calls of a file may together take as much as a single call could. Reads may take most of the grant
+// unless writes need it: the grant follows the client's throughput, and hardly grows while half of it is unused.
+func (a *admission) getSpareLimit(class callClass) float64 {
+	switch class {
+	case classLargeWrite:
+		return credit.MaxCallCost
+	case classRead:
+		return a.grant.Limit - writeHeadroomFactor*a.getInFlight().subtractLoad(a.queues[classRead].inFlight).getCost()
+	default:
+		return a.grant.Limit
+	}
+}
+
 // lacksCapacity reports whether the waiters of class wait for capacity, and not for the end of a stall or for a
-// larger grant. Reads that wait beside answered calls do, because the grant does not grow for them.
+// larger grant. Reads that wait for the links or for the writes' part of the grant do, because it does not grow for them.
 func (a *admission) lacksCapacity(now time.Time, class callClass) bool {
-	return !a.isRecovering && (a.grant.IsSaturated || class == classRead && now.Sub(a.answeredAt) < maxAnswerGap)
+	isConfined := class == classRead && (a.hasMessageBacklog || a.getSpareLimit(class) <= grantFractions[class].total*a.grant.Limit)
+	return !a.isRecovering && (a.grant.IsSaturated || isConfined && now.Sub(a.answeredAt) < maxAnswerGap)
 }
 
 // isBacklogged reports whether writes wait for the cluster's capacity.

@@ -319,3 +319,18 @@ func TestColdStartAtTheTargetRateIsNotRefused(t *testing.T) {
 		requireNoRefusal(t, m, maxP99, clientCount)
 	}
 }
+
+func TestLookupsBelowCapacityAreNotDelayedAtTheirStart(t *testing.T) {
+	for _, latency := range []time.Duration{130 * time.Millisecond, 400 * time.Millisecond} {
+		for _, writeRate := range []int{0, 1200} {
+			m := newQueueModel(1)
+			m.baseLatency, m.readDelay, m.readCost = latency, 2*m.roundTrip, 2
+			m.clients[0].rates[classRead] = 10_800
+			m.runWrites(10*time.Second, writeRate, 48_000)
+			if reads, maxP99 := m.getResults(classRead), 2*(latency+m.readDelay); reads.refusalCount != 0 || reads.totalAnswerCount < 95_000 || reads.p99 > maxP99 {
+				t.Errorf("a base latency of %v and %d writes/s gave %d reads, %d refusals and a p99 of %v, expected 95,000, none and at most %v",
+					latency, writeRate, reads.totalAnswerCount, reads.refusalCount, reads.p99, maxP99)
+			}
+		}
+	}
+}

@@ -29,11 +29,13 @@ type queueModel struct {
 	now     time.Time
 	// baseLatency is that of an envelope that meets no queue. It includes roundTrip.
 	roundTrip, baseLatency time.Duration
+	// readDelay is what the read of the messages and the late signing add to the latency of a lookup.
+	readDelay time.Duration
 	// readCost is the capacity that a read takes, in writes. envelopeCost is that of an envelope.
 	readCost, envelopeCost  int
 	hasQuorum, isRecovering bool
-	// committing and queued hold the envelopes of the two stages, oldest first.
-	committing, queued []*modelEnvelope
+	// These hold the envelopes of the stages, oldest first. Only lookups are in reading.
+	committing, reading, queued []*modelEnvelope
 	// spareWork is the unused capacity of the current step, in requests.
 	spareWork float64
 	// The results leave out the calls that arrived before countedFrom.
@@ -118,10 +120,17 @@ func (m *queueModel) commitEnvelopes() {
 	for len(m.committing) > 0 && m.now.Sub(m.committing[0].sentAt) >= m.baseLatency {
 		// The round trip lies between the commit and the release.
 		m.committing[0].ticket.MarkCommitted(m.now.Add(-m.roundTrip), 0)
-		if !m.committing[0].owner.holdsSubmissions {
-			m.queued = append(m.queued, m.committing[0])
+		switch committed := m.committing[0]; {
+		case committed.owner.holdsSubmissions:
+		case m.readDelay > 0 && committed.items[0].call.getClass() == classRead:
+			m.reading = append(m.reading, committed)
+		default:
+			m.queued = append(m.queued, committed)
 		}
 		m.committing = m.committing[1:]
+	}
+	for len(m.reading) > 0 && m.now.Sub(m.reading[0].sentAt) >= m.baseLatency+m.readDelay {
+		m.queued, m.reading = append(m.queued, m.reading[0]), m.reading[1:]
 	}
 }
 
