@@ -33,6 +33,8 @@ const (
 
 	sharedPrefixBits = 7
 	messageSizeBits  = 15
+
+	maxEncodedRequestSize = 1 + MaxRequestIDSize + 1 + MaxNameSize + 2 + SaltSize + MaxMessageSize
 )
 
 var errMalformedFrame = errors.New("envelope frame is malformed")
@@ -93,61 +95,122 @@ func DecodeFrame(frame []byte) ([]byte, error) {
 	return envelope.Bytes, nil
 }
 
-// unpackFrame accepts a packed frame only if encodeFrame returns it for the result. It
-// neither validates the fields of the requests nor computes the digests.
-func unpackFrame(frame []byte) (*Envelope, error) {
+// frameDecoder reads the requests of a packed frame in order.
+type frameDecoder struct {
+	reader *textcode.Reader
+	// envelope has the fields of the header, which is all of its Bytes.
+	envelope             *Envelope
+	size, requestCount   int
+	isPrivate            bool
+	signature, approvals []byte
+	// salts holds those of the remaining requests, or is nil if the frame has them.
+	salts []byte
+}
+
+// newFrameDecoder reads all that precedes the requests.
+func newFrameDecoder(frame []byte) (*frameDecoder, error) {
 	size, err := GetDecodedSize(frame)
 	if err != nil {
 		return nil, err
 	}
-	requestCount := int(binary.BigEndian.Uint16(frame[5:]))
-	reader := textcode.NewReader(frame[packedFrameHeaderSize:])
-	header := reader.ReadBytes(uint(frame[packedFrameHeaderSize-1]))
-	signature := reader.ReadBytes(ed25519.SignatureSize)
-	if !reader.IsValid() || size == len(frame) {
+	d := &frameDecoder{
+		reader: textcode.NewReader(frame[packedFrameHeaderSize:]), size: size,
+		requestCount: int(binary.BigEndian.Uint16(frame[5:])), isPrivate: frame[0] == privateFrameVersion,
+	}
+	header := d.reader.ReadBytes(uint(frame[packedFrameHeaderSize-1]))
+	d.signature = d.reader.ReadBytes(ed25519.SignatureSize)
+	if !d.reader.IsValid() || size == len(frame) {
 		return nil, errMalformedFrame
 	}
-	data := append(make([]byte, 0, size), header...)
-	envelope, err := parseHeader(data)
+	if d.envelope, err = parseHeader(header); err != nil {
+		return nil, err
+	}
+	seed, rest, err := d.envelope.parseSubmitter(header)
 	if err != nil {
 		return nil, err
 	}
-	seed, rest, err := envelope.parseSubmitter(data)
-	if err != nil {
-		return nil, err
-	}
-	if len(rest) > 0 || envelope.Kind != KindRequests || frame[0] != getFrameVersion(header[0]) || requestCount == 0 || requestCount > envelope.getMaxRequests() {
+	if len(rest) > 0 || d.envelope.Kind != KindRequests || frame[0] != getFrameVersion(header[0]) || d.requestCount == 0 || d.requestCount > MaxEnvelopeRequests {
 		return nil, errMalformedFrame
 	}
-	approvals := unpackApprovals(reader, header[0])
-	var salts []byte
+	d.approvals = unpackApprovals(d.reader, header[0])
 	if seed != nil {
-		salts = deriveSalts(seed, requestCount)
+		d.salts = deriveSalts(seed, d.requestCount)
 	}
-	envelope.Requests = make([]Request, requestCount)
+	return d, nil
+}
+
+// appendRequest appends the next request to data, and lets request alias it. The result is
+// meaningful only if the reader is still valid, and data has not outgrown its capacity.
+func (d *frameDecoder) appendRequest(data []byte, request, previous *Request) []byte {
+	data, request.ID = unpackID(d.reader, data, previous.ID)
+	data, request.KeyID = unpackID(d.reader, data, previous.KeyID)
+	data = append(data, 0, 0)
+	request.OpeningOffset = len(data)
+	if d.salts != nil {
+		data, d.salts = append(data, d.salts[:SaltSize]...), d.salts[SaltSize:]
+	} else {
+		data = append(data, d.reader.ReadBytes(SaltSize)...)
+	}
+	if d.isPrivate {
+		data = unpackPrivateMessage(d.reader, data, request)
+	} else {
+		data = unpackMessage(d.reader, data, request)
+	}
+	request.Opening = data[request.OpeningOffset:]
+	binary.BigEndian.PutUint16(data[request.OpeningOffset-2:], uint16(len(request.Opening)))
+	return data
+}
+
+// DecodeOpenings returns the salt and message at each of offsets, which are Request.OpeningOffset values in
+// ascending order. It is for packed frames that ParseFrame has accepted before. Unlike DecodeFrame, it
+// stops after the last of offsets, and keeps only two requests in memory.
+func DecodeOpenings(frame []byte, offsets []int) ([][]byte, error) {
+	if !IsPackedFrame(frame) {
+		return nil, errMalformedFrame
+	}
+	decoder, err := newFrameDecoder(frame)
+	if err != nil {
+		return nil, err
+	}
+	var requests [2]Request
+	capacity := min(decoder.size, maxEncodedRequestSize)
+	buffers := [2][]byte{make([]byte, 0, capacity), make([]byte, 0, capacity)}
+	openings, requestOffset := make([][]byte, 0, len(offsets)), len(decoder.envelope.Bytes)
+	for position := 0; position < decoder.requestCount && len(openings) < len(offsets); position++ {
+		request := &requests[position%2]
+		data := decoder.appendRequest(buffers[position%2], request, &requests[1-position%2])
+		if !decoder.reader.IsValid() {
+			return nil, errMalformedFrame
+		}
+		for len(openings) < len(offsets) && offsets[len(openings)] == requestOffset+request.OpeningOffset {
+			openings = append(openings, bytes.Clone(request.Opening))
+		}
+		requestOffset += len(data)
+	}
+	if len(openings) < len(offsets) {
+		return nil, fmt.Errorf("envelope has no salt and message at offset %d", offsets[len(openings)])
+	}
+	return openings, nil
+}
+
+// unpackFrame accepts a packed frame only if encodeFrame returns it for the result. It
+// neither validates the fields of the requests nor computes the digests.
+func unpackFrame(frame []byte) (*Envelope, error) {
+	decoder, err := newFrameDecoder(frame)
+	if err != nil {
+		return nil, err
+	}
+	envelope, reader, size, signature, approvals := decoder.envelope, decoder.reader, decoder.size, decoder.signature, decoder.approvals
+	data := append(make([]byte, 0, size), envelope.Bytes...)
+	envelope.Requests = make([]Request, decoder.requestCount)
 	previous := new(Request)
 	for position := range envelope.Requests {
 		request := &envelope.Requests[position]
-		data, request.ID = unpackID(reader, data, previous.ID)
-		data, request.KeyID = unpackID(reader, data, previous.KeyID)
-		data = append(data, 0, 0)
-		request.OpeningOffset = len(data)
-		if salts != nil {
-			data = append(data, salts[position*SaltSize:][:SaltSize]...)
-		} else {
-			data = append(data, reader.ReadBytes(SaltSize)...)
-		}
-		if frame[0] == privateFrameVersion {
-			data = unpackPrivateMessage(reader, data, request)
-		} else {
-			data = unpackMessage(reader, data, request)
-		}
+		data, previous = decoder.appendRequest(data, request, previous), request
 		// With room for the signature, data is still in its first allocation, as the requests require.
 		if !reader.IsValid() || len(data)+len(signature) > size {
 			return nil, errMalformedFrame
 		}
-		request.Opening, previous = data[request.OpeningOffset:], request
-		binary.BigEndian.PutUint16(data[request.OpeningOffset-2:], uint16(len(request.Opening)))
 	}
 	if approvals != nil {
 		data = appendApprovals(data, approvals)

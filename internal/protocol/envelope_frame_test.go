@@ -161,6 +161,37 @@ func requireRoundTrip(t *testing.T, envelope *protocol.Envelope) {
 	if size, err := protocol.GetDecodedSize(envelope.Frame); err != nil || size != len(envelope.Bytes) || len(envelope.Frame) > size {
 		t.Fatalf("frame of %d bytes has decoded size %d and error %v, expected %d", len(envelope.Frame), size, err, len(envelope.Bytes))
 	}
+	if protocol.IsPackedFrame(envelope.Frame) {
+		requireOpenings(t, envelope)
+	}
+}
+
+// requireOpenings decodes the last opening and every second one before it.
+func requireOpenings(t *testing.T, envelope *protocol.Envelope) {
+	t.Helper()
+	var offsets []int
+	var expected [][]byte
+	for position := (len(envelope.Requests) - 1) % 2; position < len(envelope.Requests); position += 2 {
+		offsets, expected = append(offsets, envelope.Requests[position].OpeningOffset), append(expected, envelope.Requests[position].Opening)
+	}
+	if openings, err := protocol.DecodeOpenings(envelope.Frame, offsets); err != nil || !reflect.DeepEqual(openings, expected) {
+		t.Fatalf("the openings of envelope %q are %q, with the error %v", envelope.Bytes, openings, err)
+	}
+	if _, err := protocol.DecodeOpenings(envelope.Frame, []int{offsets[0] + 1}); err == nil {
+		t.Fatalf("envelope %q has an opening inside of another", envelope.Bytes)
+	}
+}
+
+func TestLargestRequestsSurviveTheirFrame(t *testing.T) {
+	id, keyID := strings.Repeat("7", protocol.MaxRequestIDSize), strings.Repeat("7", protocol.MaxNameSize)
+	suffix := `","request_id":"` + id + `","type":"custody/payout/v1"}`
+	prefix := `{"amount":"1","beneficiary":"1","currency":"1","key_id":"` + keyID + `","reference":"`
+	largest := testRequest{ID: id, KeyID: keyID, Message: []byte(prefix + strings.Repeat("7", protocol.MaxMessageSize-len(prefix)-len(suffix)) + suffix)}
+	envelope := signRequests(largest, largest, largest)
+	if len(envelope.Frame) > len(envelope.Bytes)/2 {
+		t.Fatalf("frame has %d bytes, expected at most half of %d", len(envelope.Frame), len(envelope.Bytes))
+	}
+	requireRoundTrip(t, envelope)
 }
 
 func TestFrameSizes(t *testing.T) {

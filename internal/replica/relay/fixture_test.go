@@ -17,7 +17,6 @@ import (
 	"github.com/purlane/custody/internal/replica/relay"
 	"github.com/purlane/custody/internal/replica/relay/relaytest"
 	"github.com/purlane/custody/internal/replica/state"
-	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -79,11 +78,14 @@ func (f *fixture) WaitForHead(ctx context.Context, _ uint64) (*wire.Checkpoint, 
 	}
 }
 
-func (f *fixture) ReadRecords(indexes []uint64) ([]storage.Record, error) {
-	if _, isArchived := f.archived.Load(indexes[0]); isArchived {
-		return nil, storage.ErrMessageUnavailable
+func (f *fixture) ReadOpenings(indexes []uint64) ([][]byte, error) {
+	openings, err := f.Log.ReadOpenings(indexes)
+	for i, index := range indexes {
+		if _, isArchived := f.archived.Load(index); isArchived {
+			openings[i] = nil
+		}
 	}
-	return f.Log.ReadRecords(indexes)
+	return openings, err
 }
 
 func (f *fixture) connectSigner() *transport.Conn {

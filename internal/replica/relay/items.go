@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -12,7 +11,6 @@ import (
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/state"
-	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/internal/tlog/multiproof"
 	"github.com/purlane/custody/receipt"
 )
@@ -106,19 +104,39 @@ func (j *job) readLocalEntries(evidence *wire.JobEvidence) (messages [][]byte, a
 		return nil, nil, nil
 	}
 	messages = make([][]byte, len(entries))
-	for i, offset := range evidence.NonceOffsets {
-		if messages[i], err = j.obtainMessage(int(offset)); errors.Is(err, storage.ErrMessageUnavailable) {
+	if j.request.Kind != wire.Job_KIND_READ || j.submission.envelope.Kind == protocol.KindRequests {
+		for i, offset := range evidence.NonceOffsets {
+			messages[i] = j.getMessage(int(offset))
+		}
+		return messages, nil, nil
+	}
+	openings, err := j.config.Store.ReadOpenings(evidence.Indexes)
+	if err != nil {
+		return nil, nil, fmt.Errorf("read messages: %w", err)
+	}
+	for i, opening := range openings {
+		// A cancellation and an activation have no salt, and no message.
+		if opening == nil && len(entries[i].Salt) > 0 {
 			absentItems = append(absentItems, i)
-		} else if err != nil {
-			return nil, nil, fmt.Errorf("read the message of entry %d: %w", evidence.Indexes[i], err)
+		} else if messages[i], err = j.reserveMessage(opening); err != nil {
+			return nil, nil, err
 		}
 	}
 	return messages, absentItems, nil
 }
 
+// reserveMessage returns the message in opening, which may be nil, and charges the job for it.
+func (j *job) reserveMessage(opening []byte) ([]byte, error) {
+	if len(opening) < protocol.SaltSize {
+		return nil, nil
+	}
+	message := opening[protocol.SaltSize:]
+	return message, j.reserveBytes(computeItemCost(message) - minItemCost)
+}
+
 // fetchMessages sets those of the absent messages that the archive or a peer supplies in time. It holds
 // no permit of the coordinator's account, so a slow archive delays no other job.
-func (j *job) fetchMessages(indexes []uint64, absentItems []int, messages [][]byte) error {
+func (j *job) fetchMessages(indexes []uint64, absentItems []int, messages [][]byte) (err error) {
 	ctx, cancel := context.WithTimeout(j.ctx, messageFetchTimeout)
 	defer cancel()
 	// A batch bounds the memory that is not reserved yet.
@@ -128,11 +146,7 @@ func (j *job) fetchMessages(indexes []uint64, absentItems []int, messages [][]by
 			absentIndexes[i] = indexes[item]
 		}
 		for i, opening := range j.config.Store.FetchOpenings(ctx, absentIndexes) {
-			if len(opening) < protocol.SaltSize {
-				continue
-			}
-			messages[batch[i]] = opening[protocol.SaltSize:]
-			if err := j.reserveBytes(computeItemCost(messages[batch[i]]) - minItemCost); err != nil {
+			if messages[batch[i]], err = j.reserveMessage(opening); err != nil {
 				return err
 			}
 		}
@@ -163,20 +177,6 @@ func (j *job) getMessage(offset int) []byte {
 		return envelope.Requests[j.request.Positions[offset]].GetMessage()
 	}
 	return nil
-}
-
-// obtainMessage reads the message from the store unless the coordinator sent it. It
-// returns nil for a cancellation, for an activation and for an archived message.
-func (j *job) obtainMessage(offset int) ([]byte, error) {
-	if message := j.getMessage(offset); message != nil || j.submission.envelope.Kind == protocol.KindKeys {
-		return message, nil
-	}
-	records, err := j.config.Store.ReadRecords(j.submission.indexes[j.request.Positions[offset]:][:1])
-	if err != nil || len(records[0].Attachment) < protocol.SaltSize {
-		return nil, err
-	}
-	message := records[0].Attachment[protocol.SaltSize:]
-	return message, j.reserveBytes(computeItemCost(message) - minItemCost)
 }
 
 // buildProof returns the multiproof for the sorted, distinct indexes.

@@ -28,6 +28,7 @@ type Store interface {
 	multiproof.SubtreeReader
 	ReadSaltedEntries(indexes []uint64) ([]storage.SaltedEntry, error)
 	ReadRecords(indexes []uint64) ([]storage.Record, error)
+	ReadOpenings(indexes []uint64) ([][]byte, error)
 	FetchOpenings(ctx context.Context, indexes []uint64) [][]byte
 	HoldEntries(ctx context.Context, indexes []uint64, notAfterMS uint64, reach storage.Reach) error
 }

@@ -120,6 +120,9 @@ func (s *blockStore) readHeader(height uint64) (protocol.FinalizedBlock, error) 
 	return readBlockHeader(s.table, height)
 }
 
+// isCached reports whether readBlock returns the block at height to all its callers, who then share its decoded envelopes.
+func (s *blockStore) isCached(height uint64) bool { return s.recent.findBlock(height) != nil }
+
 func (s *blockStore) readBlock(height uint64) (*storedBlock, error) {
 	if err := checkHeight(height, s.getHeight()); err != nil {
 		return nil, err

@@ -70,14 +70,23 @@ func (c *chainStore) ReadFrames(height uint64) (protocol.FinalizedBlock, [][]byt
 	return block.FinalizedBlock, block.frames, nil
 }
 
-// ReadEnvelope returns the bytes of one envelope of a block.
-func (c *chainStore) ReadEnvelope(height uint64, position int) ([]byte, error) {
+// readBlockWithEnvelope returns the block at height if it has an envelope at position.
+func (c *chainStore) readBlockWithEnvelope(height uint64, position int) (*storedBlock, error) {
 	block, err := c.blocks.readBlock(height)
 	if err != nil {
 		return nil, c.checkMessageRead(height, err)
 	}
 	if position < 0 || position >= len(block.frames) {
 		return nil, fmt.Errorf("%w: envelope %d of block %d, which has %d", ErrOutOfRange, position, height, len(block.frames))
+	}
+	return block, nil
+}
+
+// ReadEnvelope returns the bytes of one envelope of a block.
+func (c *chainStore) ReadEnvelope(height uint64, position int) ([]byte, error) {
+	block, err := c.readBlockWithEnvelope(height, position)
+	if err != nil {
+		return nil, err
 	}
 	envelope, err := block.decodeEnvelope(position)
 	return envelope, c.checkMessageRead(height, err)

@@ -229,6 +229,15 @@ func (c *testChain) compareStore(t testing.TB, store *Store, height uint64) erro
 			t.Fatalf("record %d is %x, expected %x", index, record, c.records[index])
 		}
 	}
+	openings, err := store.ReadOpenings(indexes)
+	if err != nil {
+		return err
+	}
+	for index, opening := range openings {
+		if record := c.records[index]; (&leaf{data: record.Entry}).isRequest() && !bytes.Equal(opening, record.Attachment) {
+			t.Fatalf("opening %d is %x, expected %x", index, opening, record.Attachment)
+		}
+	}
 	// The IDs above size must not match, although the index may have their pairs.
 	matches, err := store.ResolveProbe(store.ProbeRequests(c.ids))
 	if err != nil {

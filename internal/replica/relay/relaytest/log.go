@@ -151,6 +151,16 @@ func (l *Log) ReadRecords(indexes []uint64) ([]storage.Record, error) {
 	return records, nil
 }
 
+// ReadOpenings implements relay.Store.
+func (l *Log) ReadOpenings(indexes []uint64) ([][]byte, error) {
+	records, err := l.ReadRecords(indexes)
+	openings := make([][]byte, len(records))
+	for i, record := range records {
+		openings[i] = record.Attachment
+	}
+	return openings, err
+}
+
 // HoldEntries implements relay.Store. Every entry is in memory.
 func (*Log) HoldEntries(context.Context, []uint64, uint64, storage.Reach) error { return nil }
 
