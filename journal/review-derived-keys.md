@@ -26,7 +26,7 @@ The model compared each claim of [the argument](../docs/design/derived-keys.md#s
 
 ## What held
 
-Each of these ran once, on clusters of `custody dev` that shared three cores.
+Each of these ran once, on clusters that shared three cores.
 
 | Trial | Result |
 |---|---|
@@ -44,11 +44,12 @@ Each of these ran once, on clusters of `custody dev` that shared three cores.
 | A party that missed 1.3 million keys, and returned while more were created | It installed a snapshot of 175 pages, and was then one of the five. |
 | `store/pages/` deleted at all seven parties, which still had snapshots from before the activation | They started again, with the same remaining amounts and snapshots. |
 | A cluster of the release with spent limits, upgraded in two steps and then activated | The remaining amounts of the two keys that were read, and the submitter's, were exact at each step. All snapshots were identical. |
+| 600 keys created and used through the SDK while two parties forged roots and evidence, refused falsely or sent bad shares | The history checker found no violation. This is now `TestDerivedKeysBesideLiars` in `test/faults`. |
 | A namespace's monitor, killed 60 times under load | It listed all 418,899 entries. It listed about half of them again, since it saves its position every 10 s. |
 | `custody lookup` with three spellings of a UUID, the IDs `..` and `a/b?c#d%20`, and during an outage | The answers were right, and it exited with 1 while only four parties answered. |
 
 ## Not tested, or left
 
-- No real party lied about a root or an activation. The tests of `client` and `monitor` do that with fake parties.
+- No real party lied to a monitor or to `custody lookup`. The tests of `monitor` do the first with fake parties.
 - `custody status` counts a signer of the release as ready and permits planned work, although that signer has no share of a root. It does say that the signer is too old.
 - A gateway still fetches up to 2,048 of its granted independent keys and roots at its start. That cost does not grow with the number of keys, the parties serve few such lists at once, and it keeps the first batch fast.

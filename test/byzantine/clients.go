@@ -2,6 +2,7 @@ package byzantine
 
 import (
 	"math"
+	"slices"
 
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
@@ -58,7 +59,7 @@ func (c *clientLink) rewriteResponse(response *wire.ClientResponse) bool {
 		forgeEvidence(result)
 		c.countEvent(SentForgedEvidence)
 	}
-	for _, key := range response.GetKeys().GetKeys() {
+	for _, key := range slices.Concat(response.GetKeys().GetKeys(), response.GetKeys().GetNamespaces()) {
 		if c.recordAction(ForgeReceipts) {
 			key.PublicKey = c.submitterKey[32:]
 		}
