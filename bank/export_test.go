@@ -114,6 +114,9 @@ func TestReturnFileIsRefusedInDoubt(t *testing.T) {
 		`RtrdIntrBkSttlmAmt is "1 USD"`:      {strings.Replace(whole, "EUR", "USD", 1)},
 		`OrgnlIntrBkSttlmAmt is "2 EUR"`:     {addElement(`<OrgnlIntrBkSttlmAmt Ccy="EUR">2</OrgnlIntrBkSttlmAmt>`)},
 		"OrgnlTxRef/CdtrAcct/Id/IBAN is":     {addElement("<OrgnlTxRef><CdtrAcct><Id><IBAN>" + isotest.DebtorIBAN + "</IBAN></Id></CdtrAcct></OrgnlTxRef>")},
+		"RtrChain/CdtrAcct/Id/IBAN is":       {addElement("<RtrChain><CdtrAcct><Id><IBAN>" + otherAccount + "</IBAN></Id></CdtrAcct></RtrChain>")},
+		`"pacs.003.001.08", which is no`:     {addElement("<OrgnlGrpInf><OrgnlMsgNmId>pacs.003.001.08</OrgnlMsgNmId></OrgnlGrpInf>")},
+		`"pain.008.001.08", which is no`:     {"<OrgnlGrpInf><OrgnlMsgNmId>pain.008.001.08</OrgnlMsgNmId></OrgnlGrpInf>" + whole},
 		"also returns":                       {whole, isotest.FormatReturn(first[0].InstructionID, "", "1")},
 		"but the payout with the OrgnlInstr": {isotest.FormatReturn(first[0].InstructionID, "shared", "1")},
 		`has the OrgnlInstrId "1-0-0`:        {isotest.FormatReturn("1-0-000000000000", "a", "1")},
@@ -129,6 +132,7 @@ func TestReturnFileIsRefusedInDoubt(t *testing.T) {
 			t.Errorf("a file with the error %v returns %q", err, requestIDs)
 		}
 	}
+	whole = addElement("<OrgnlGrpInf><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId></OrgnlGrpInf><RtrChain><CdtrAcct><Id><IBAN>" + isotest.DebtorIBAN + "</IBAN></Id></CdtrAcct></RtrChain>")
 	if actual, err := b.readReturnFile(isotest.FormatReturns(isotest.FormatReturn(first[1].InstructionID, "shared", "1"), whole)); !slices.Equal(actual, []string{"b", "a"}) {
 		t.Errorf("request IDs are %q and the error is %v, expected b and a", actual, err)
 	}
@@ -142,6 +146,21 @@ func TestReturnOfLostLedgersPayoutIsNotTakenForALaterOne(t *testing.T) {
 	b.checkSuccessorOutcome(s.signWithEndToEndID("new", "shared"), "accepted")
 	_, err := b.readReturnFile(isotest.FormatReturns(isotest.FormatReturn("", "shared", "1")))
 	assert.CheckErrorText(t, err, "before this ledger began")
+}
+
+// TestReturnOfImportedPayoutIsNotTakenForItsReplacement reads the file of the first payout's return after the replacement is paid.
+func TestReturnOfImportedPayoutIsNotTakenForItsReplacement(t *testing.T) {
+	s := newService(t)
+	first := s.signWithEndToEndID("first", "invoice 7")
+	b := s.createBank(t, ownBank, "key-0 debits "+isotest.DebtorIBAN, "first")
+	assert.RequireValue(b.returnWithOptions(0, ReturnOptions{}, "first"))
+	b.now = b.now.Add(time.Hour)
+	exported := b.acceptAndExport(1, s.signReplacement("second", first, setDebtor(isotest.DebtorIBAN), func(p *receipt.Payout) { p.EndToEndID = "invoice 7" }))
+	_, err := b.readReturnFile(isotest.FormatReturns(isotest.FormatReturn("", "invoice 7", "1")))
+	assert.CheckErrorText(t, err, "before this ledger began")
+	if actual, err := b.readReturnFile(isotest.FormatReturns(isotest.FormatReturn(exported[0].InstructionID, "invoice 7", "1"))); !slices.Equal(actual, []string{"second"}) {
+		t.Errorf("request IDs are %q and the error is %v, expected second", actual, err)
+	}
 }
 
 func TestNationalDebtorAccountIsBoundWithItsBankCode(t *testing.T) {

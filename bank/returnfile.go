@@ -161,20 +161,27 @@ func (l *Ledger) findByEndToEndID(endToEndID string) (*exportedPayout, error) {
 			at = math.MaxUint64 - at
 		}
 		if at.getBatch() == 0 {
-			return nil, fmt.Errorf("OrgnlEndToEndId %.64q may be that of a payout from before this ledger began; record that return by its request ID", endToEndID)
+			return nil, newEarlierPayoutError(endToEndID)
 		}
 		if exported, err = l.readExportedPayout(at); err != nil {
 			return nil, err
 		}
 		addMatch(exported)
 	}
-	switch len(matches) {
-	case 0:
+	switch {
+	case len(matches) == 0:
 		return nil, fmt.Errorf("no batch of this ledger has a payout with the OrgnlEndToEndId %.64q", endToEndID)
-	case 1:
-		return matches[0], nil
+	case len(matches) > 1:
+		return nil, fmt.Errorf("OrgnlEndToEndId %q is ambiguous, since the payouts %q and %q both have it; record that return by its request ID", endToEndID, matches[0].RequestID, matches[1].RequestID)
+	case l.batches[0].Size > 0 && matches[0].Replaces != "" && endToEndID != matches[0].RequestID && endToEndID != matches[0].exportID:
+		// A replacement usually keeps the end_to_end_id of its family, which the import may lack.
+		return nil, newEarlierPayoutError(endToEndID)
 	}
-	return nil, fmt.Errorf("OrgnlEndToEndId %q is ambiguous, since the payouts %q and %q both have it; record that return by its request ID", endToEndID, matches[0].RequestID, matches[1].RequestID)
+	return matches[0], nil
+}
+
+func newEarlierPayoutError(endToEndID string) error {
+	return fmt.Errorf("OrgnlEndToEndId %.64q may be that of a payout from before this ledger began; record that return by its request ID", endToEndID)
 }
 
 // hasOwnEndToEndID is false if the request ID or the export ID leads from a return to payout.

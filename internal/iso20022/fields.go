@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/purlane/custody/internal/account"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -22,8 +23,9 @@ type Transfer struct {
 	// Err says why the other fields are not the whole transaction.
 	Err error
 
-	instructionID, bankName, additionalReference string
-	debtorCurrency, creditorCurrency             string
+	additionalReference, debtorCurrency, creditorCurrency string
+	// Only the writer sets the remaining fields.
+	instructionID, bankName, otherBankID string
 }
 
 // field is an element with a value. path starts below PmtInf or CdtTrfTxInf.
@@ -36,9 +38,10 @@ type field struct {
 	description string
 }
 
+// isIBAN does not check the digits, so that package scheme names a wrong one.
 func isIBAN(value string) bool {
 	_, hasForm := receipt.NormalizeIBAN(value)
-	return hasForm
+	return hasForm && (!receipt.IsUUID(value) || account.IsIBAN(value))
 }
 
 func listChoices(firstPath, secondPath, description string, isFirst func(string) bool, getText func(*Transfer) *string) []field {
@@ -91,6 +94,7 @@ var paymentFields = slices.Concat(
 		{path: "DbtrAgt/FinInstnId/ClrSysMmbId/ClrSysId/Cd", getText: func(t *Transfer) *string { return &t.DebtorClearingSystem }},
 		{path: "DbtrAgt/FinInstnId/ClrSysMmbId/MmbId", getText: func(t *Transfer) *string { return &t.DebtorBankCode }},
 		{path: "DbtrAgt/FinInstnId/Nm", getText: func(t *Transfer) *string { return &t.bankName }},
+		{path: "DbtrAgt/FinInstnId/Othr/Id", getText: func(t *Transfer) *string { return &t.otherBankID }},
 		{path: "ChrgBr", getText: func(t *Transfer) *string { return &t.ChargeBearer }},
 	},
 )
@@ -121,11 +125,13 @@ var transactionFields = slices.Concat(
 	},
 )
 
-// fieldsByPath also has the paths of pain.001.001.03. Only AdrLine has two fields.
+// fieldsByPath has the fields that are read, also under the paths of pain.001.001.03. Only AdrLine has two fields.
 var fieldsByPath = func() map[string][]field {
 	fields := map[string][]field{}
 	for _, f := range slices.Concat(paymentFields, transactionFields) {
-		fields[f.path] = append(fields[f.path], f)
+		if _, isHarmless := harmlessElements[f.path]; !isHarmless {
+			fields[f.path] = append(fields[f.path], f)
+		}
 	}
 	for earlier, current := range map[string]string{"ReqdExctnDt": "/Dt", "DbtrAgt/FinInstnId/BIC": "FI", "CdtrAgt/FinInstnId/BIC": "FI"} {
 		fields[earlier] = fields[earlier+current]
@@ -137,11 +143,12 @@ var fieldsByPath = func() map[string][]field {
 // their descendants. An element with a list is harmless only with those values, which state a default.
 var harmlessElements = map[string][]string{
 	"GrpHdr/MsgId": nil, "GrpHdr/CreDtTm": nil, "GrpHdr/InitgPty": nil,
-	"PmtInfId": nil, "BtchBookg": nil, "PmtId/UETR": nil, "PmtTpInf/InstrPrty": {"NORM"},
+	"PmtInfId": nil, "BtchBookg": nil, "PmtId/InstrId": nil, "PmtId/UETR": nil, "PmtTpInf/InstrPrty": {"NORM"},
 	"Dbtr/Id": nil, "Dbtr/CtctDtls": nil, "Dbtr/PstlAdr/AdrTp": nil, "Cdtr/CtctDtls": nil, "Cdtr/PstlAdr/AdrTp": nil,
-	"DbtrAcct/Nm": nil, "DbtrAcct/Tp": nil, "DbtrAcct/Id/Othr/SchmeNm/Cd": {"BBAN"},
+	// Swiss files select the form of the debtor's advice in Tp/Prtry.
+	"DbtrAcct/Nm": nil, "DbtrAcct/Tp/Cd": {"CACC"}, "DbtrAcct/Tp/Prtry": {"NOA", "SIA", "CND", "CWD"}, "DbtrAcct/Id/Othr/SchmeNm/Cd": {"BBAN"},
 	"CdtrAcct/Nm": nil, "CdtrAcct/Tp/Cd": {"CACC"}, "CdtrAcct/Id/Othr/SchmeNm/Cd": {"BBAN"},
-	"DbtrAgt/FinInstnId/PstlAdr": nil, "DbtrAgt/FinInstnId/LEI": nil, "DbtrAgt/FinInstnId/Othr/Id": {NotProvided},
+	"DbtrAgt/FinInstnId/PstlAdr": nil, "DbtrAgt/FinInstnId/LEI": nil, "DbtrAgt/FinInstnId/Othr/Id": {NotProvided}, "DbtrAgt/FinInstnId/Nm": nil,
 	"CdtrAgt/FinInstnId/PstlAdr": nil, "CdtrAgt/FinInstnId/LEI": nil, "CdtrAgt/FinInstnId/Othr/Id": {NotProvided}, "CdtrAgt/FinInstnId/Nm": nil,
 	"RmtInf/Strd/CdtrRefInf/Tp/Issr": {"ISO"},
 }

@@ -40,7 +40,7 @@ func drawPayout(random *rand.Rand, number int) receipt.Payout {
 		return address
 	}
 	id := fmt.Sprint("id-", number)
-	p := receipt.Payout{RequestID: id, ExecutingBank: isotest.Bank, Beneficiary: draw("山田", `O'Neil & "Sons"`), Reference: draw("", "a ]]> b"), Account: draw(isotest.CreditorIBAN, "87654321")}
+	p := receipt.Payout{RequestID: id, ExecutingBank: isotest.Bank, Beneficiary: draw("山田", `O'Neil & "Sons"`), Reference: draw("", "a ]]> b"), Account: draw(isotest.CreditorIBAN, "87654321", "ab12cdef0123456789abcdef01234567")}
 	p.Amount = receipt.Amount{Currency: receipt.Currency([]byte(draw("GBP", "JPY", "KWD"))), MinorUnits: 1 + random.Uint64N(1e9)}
 	p.Details = receipt.Details{
 		Scheme: scheme.General, DebtorName: "Purlane", DebtorAccount: isotest.DebtorIBAN, BIC: "HERAGB80", EndToEndID: id, ExecutionDate: draw("2040-01-15", "2040-01-16"),
@@ -109,10 +109,20 @@ func TestWriterSuppliesWhatBanksRequire(t *testing.T) {
 		Details: receipt.Details{Scheme: scheme.SEPA, DebtorName: "Purlane", DebtorAccount: isotest.DebtorIBAN, EndToEndID: "e", CreditorReference: "RF18539007547034"}}
 	text := string(writePayouts(t, "First & Last Bank", payout, payout))
 	for expected, count := range map[string]int{
-		"<PmtInf>": 1, "<NbOfTxs>2<": 2, "<CtrlSum>": 0, "<SvcLvl><Cd>SEPA<": 1, "<ChrgBr>SLEV<": 1, "<Cd>SCOR<": 2, "<Dt>2040-01-14<": 1, "<FinInstnId><Nm>First &amp; Last Bank<": 1,
+		"<PmtInf>": 1, "<NbOfTxs>2<": 2, "<CtrlSum>": 0, "<SvcLvl><Cd>SEPA<": 1, "<ChrgBr>SLEV<": 1, "<Cd>SCOR<": 2, "<Dt>2040-01-14<": 1, "<FinInstnId><Othr><Id>NOTPROVIDED<": 1, "<Nm>First &amp; Last Bank<": 1,
 	} {
 		if strings.Count(text, expected) != count {
 			t.Errorf("document lacks %q %d times:\n%s", expected, count, text)
+		}
+	}
+}
+
+func TestOnlyABICIsWrittenAsOne(t *testing.T) {
+	payout := drawPayout(rand.New(rand.NewPCG(1, 2)), 0)
+	payout.BIC, payout.Account = "", isotest.CreditorIBAN
+	for bank, expected := range map[string]string{"BANKDEFFXXX": "<BICFI>BANKDEFFXXX<", "Barclays": "<Nm>Barclays</Nm></FinInstnId>", "POSTOFFI": "<Nm>POSTOFFI</Nm></FinInstnId>"} {
+		if text := string(writePayouts(t, bank, payout)); !strings.Contains(text, expected) {
+			t.Errorf("document lacks %q:\n%s", expected, text)
 		}
 	}
 }

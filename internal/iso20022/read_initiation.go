@@ -197,6 +197,12 @@ func (t *Transfer) completePayout() error {
 	if t.ServiceLevel == scheme.SEPAServiceLevel {
 		t.Scheme = scheme.SEPA
 	}
+	// The placeholder has the form of a BIC, so programs that must write one use it.
+	for _, bic := range [...]*string{&t.ExecutingBank, &t.BIC} {
+		if *bic == NotProvided {
+			*bic = ""
+		}
+	}
 	t.ExecutingBank = cmp.Or(t.ExecutingBank, t.DebtorBankCode)
 	if isIBAN(t.DebtorAccount) {
 		t.DebtorBankCode, t.DebtorClearingSystem = "", ""

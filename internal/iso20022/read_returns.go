@@ -16,12 +16,21 @@ import (
 // returnTypes has every version, since the elements that are read have not changed.
 var returnTypes = regexp.MustCompile(`^pacs\.004\.001\.\d\d$`)
 
+var (
+	messageNameSyntax        = regexp.MustCompile(`^(?i)[a-z]{4}\.\d{3}`)
+	creditTransferNameSyntax = regexp.MustCompile(`^(?i)(pacs\.008|pain\.001)`)
+)
+
 const returnedAmountPath = "RtrdIntrBkSttlmAmt"
 
 // The elements of a TxInf that must agree with the original payment, in the order in which they are checked.
 var (
 	returnAmountPaths  = [...]string{returnedAmountPath, "RtrdInstdAmt", "OrgnlIntrBkSttlmAmt", "OrgnlTxRef/IntrBkSttlmAmt", "OrgnlTxRef/Amt/InstdAmt"}
-	returnAccountPaths = [...]string{"OrgnlTxRef/CdtrAcct/Id/IBAN", "OrgnlTxRef/CdtrAcct/Id/Othr/Id", "OrgnlTxRef/DbtrAcct/Id/IBAN", "OrgnlTxRef/DbtrAcct/Id/Othr/Id"}
+	returnAccountPaths = [...]string{
+		"OrgnlTxRef/CdtrAcct/Id/IBAN", "OrgnlTxRef/CdtrAcct/Id/Othr/Id", "OrgnlTxRef/DbtrAcct/Id/IBAN", "OrgnlTxRef/DbtrAcct/Id/Othr/Id",
+		// RtrChain has the parties of the return itself, whose creditor is the original debtor.
+		"RtrChain/DbtrAcct/Id/IBAN", "RtrChain/DbtrAcct/Id/Othr/Id", "RtrChain/CdtrAcct/Id/IBAN", "RtrChain/CdtrAcct/Id/Othr/Id",
+	}
 )
 
 // Return is one transaction of a payment return.
@@ -48,8 +57,9 @@ func (r *Return) CheckPayout(payout *receipt.Payout) error {
 			return fmt.Errorf("%s is %.80q, but the payout has %s; only the return of a whole payout is recorded from a file", returnAmountPaths[i], amount, payout.Amount)
 		}
 	}
-	for i, expected := range [...]string{payout.Account, payout.Account, payout.DebtorAccount, payout.DebtorAccount} {
-		if actual := scheme.NormalizeAccount(r.accounts[i]); actual != "" && actual != expected {
+	expectedAccounts := [...]string{payout.Account, payout.Account, payout.DebtorAccount, payout.DebtorAccount}
+	for i, stated := range r.accounts {
+		if actual, expected := scheme.NormalizeAccount(stated), expectedAccounts[i%len(expectedAccounts)]; actual != "" && actual != expected {
 			return fmt.Errorf("%s is %.64q, but the payout has %q", returnAccountPaths[i], actual, expected)
 		}
 	}
@@ -113,6 +123,11 @@ func (r *returnReader) addElement(e element) error {
 		return setOnce(&r.statedSum, e.path, e.text)
 	case "GrpHdr/TtlRtrdIntrBkSttlmAmt":
 		return setOnce(&r.statedTotal, e.path, e.text)
+	case "OrgnlGrpInf/OrgnlMsgNmId", "TxInf/OrgnlGrpInf/OrgnlMsgNmId":
+		// A direct debit often has the end-to-end ID and the amount of the payout that refunds it.
+		if messageNameSyntax.MatchString(e.text) && !creditTransferNameSyntax.MatchString(e.text) {
+			return fmt.Errorf("%s is %.40q, which is no customer's credit transfer, so it is not a payout that came back", e.path, e.text)
+		}
 	case "TxInf":
 		return r.finishReturn(e.line)
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/purlane/custody/internal/account"
 	"github.com/purlane/custody/internal/scheme"
 	"github.com/purlane/custody/receipt"
 )
@@ -38,7 +39,7 @@ type Initiation struct {
 	MessageID string
 	// CreatedAt also gives the date for a payout without an execution date.
 	CreatedAt time.Time
-	// Bank is the debtors' agent and the initiating party: a BIC, or else a name.
+	// Bank is the debtors' agent and the initiating party: a BIC in upper case, or else a name.
 	Bank string
 	// VisitPayouts calls visit with each payout, which must be valid for its scheme and have an
 	// EndToEndID, and with its InstrId. It runs twice, and must give the same payouts both times.
@@ -85,8 +86,9 @@ func WriteInitiation(output io.Writer, initiation *Initiation) error {
 
 func (i *Initiation) visitTransfers(visit func(t *Transfer, startsPayment bool)) error {
 	var template Transfer
-	if bic := strings.ToUpper(i.Bank); bicSyntax.MatchString(bic) {
-		template.ExecutingBank = bic
+	// A name such as Barclays differs from a BIC only in its letter case.
+	if bicSyntax.MatchString(i.Bank) && account.CheckBankCode(account.BIC, i.Bank) == nil {
+		template.ExecutingBank = i.Bank
 	} else {
 		template.bankName = i.Bank
 	}
@@ -107,6 +109,9 @@ func (t *Transfer) buildTransfer(payout *receipt.Payout, instructionID string) T
 	built.ExecutionDate = cmp.Or(payout.ExecutionDate, min(t.ExecutionDate, cmp.Or(payout.PayBy, t.ExecutionDate)))
 	if payout.Scheme == scheme.SEPA {
 		built.ServiceLevel, built.ChargeBearer = scheme.SEPAServiceLevel, scheme.SEPAChargeBearer
+		if built.bankName != "" {
+			built.bankName, built.otherBankID = "", NotProvided // SEPA identifies a bank only by its BIC.
+		}
 	}
 	if payout.CreditorReference != "" {
 		// Banks take either structured or unstructured remittance information, never both.

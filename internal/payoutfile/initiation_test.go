@@ -51,6 +51,8 @@ func TestInitiationGivesTheRecordsOfItsCSV(t *testing.T) {
 		"padded values":     editInitiation(">12.50<", ">\n +012.500 <", ">1000<", ">1000.<", "1012.5", "1012.50", "2040-01-15", "2040-01-15+01:00"),
 		"defaults":          editInitiation("<PmtTpInf>", "<BtchBookg>true</BtchBookg><PmtTpInf><InstrPrty>NORM</InstrPrty>", "</Id></DbtrAcct>", "</Id><Ccy>EUR</Ccy></DbtrAcct>"),
 		"no creditor BIC":   editInitiation("<Cdtr>", "<CdtrAgt><FinInstnId><Othr><Id>NOTPROVIDED</Id></Othr></FinInstnId></CdtrAgt><Cdtr>"),
+		"placeholder BIC":   editInitiation("<Cdtr>", "<CdtrAgt><FinInstnId><BICFI>NOTPROVIDED</BICFI></FinInstnId></CdtrAgt><Cdtr>"),
+		"current account":   editInitiation("</Id></DbtrAcct>", "</Id><Tp><Cd>CACC</Cd></Tp></DbtrAcct>"),
 		"transaction level": strings.ReplaceAll(editInitiation("<ChrgBr>SLEV</ChrgBr>", ""), "</Amt>", "</Amt><ChrgBr>SLEV</ChrgBr>"),
 	} {
 		records, _, err := readForSigning(t, text, ReadOptions{KeyID: "k", DecimalSeparator: DecimalComma})
@@ -80,6 +82,8 @@ func TestInitiationIsRefusedWithItsCause(t *testing.T) {
 		"element IntrmyAgt1 would not be signed":     editInitiation("<Cdtr>", "<IntrmyAgt1><FinInstnId><BICFI>HERAGB80</BICFI></FinInstnId></IntrmyAgt1><Cdtr>"),
 		"element PmtTpInf/InstrPrty would not":       editInitiation("<SvcLvl>", "<InstrPrty>HIGH</InstrPrty><SvcLvl>"),
 		"element CdtrAcct/Tp/Cd would not":           editInitiation("</Id></CdtrAcct>", "</Id><Tp><Cd>SVGS</Cd></Tp></CdtrAcct>"),
+		"element DbtrAcct/Tp/Cd would not":           editInitiation("</Id></DbtrAcct>", "</Id><Tp><Cd>SVGS</Cd></Tp></DbtrAcct>"),
+		"neither a BIC nor a bank code":              editInitiation("BANKDEFF", "NOTPROVIDED"),
 		"element ReqdExctnDt/DtTm would not":         editInitiation("<Dt>2040-01-15</Dt>", "<DtTm>2040-01-15T09:00:00</DtTm>"),
 		"element {urn:other}Cdtr would not":          editInitiation("<Cdtr>", `<Cdtr xmlns="urn:other"><Nm>X</Nm></Cdtr><Cdtr>`),
 		"no conversion is signed":                    editInitiation("</Id></DbtrAcct>", "</Id><Ccy>USD</Ccy></DbtrAcct>"),
@@ -108,9 +112,9 @@ func TestInitiationOptions(t *testing.T) {
 
 	expected, _, err := readForSigning(t, cleanInitiation, ReadOptions{KeyID: "k", ExecutingBank: "OTHRDEFF"})
 	assert.RequireNoError(t, err)
-	text := editInitiation("<BICFI>BANKDEFF</BICFI>", "<Othr><Id>NOTPROVIDED</Id></Othr>", "<RmtInf>", "<Tax><RefNb>1</RefNb></Tax><RmtInf>")
+	text := editInitiation("<BICFI>BANKDEFF</BICFI>", "<Othr><Id>NOTPROVIDED</Id></Othr>", "<RmtInf>", "<Tax><RefNb>1</RefNb></Tax><RmtInf>", "<PmtId>", "<PmtId><InstrId>1</InstrId>")
 	records, summary, err := readForSigning(t, text, ReadOptions{KeyID: "k", ExecutingBank: isotest.Bank, IgnoredColumns: []string{"Tax"}})
-	if err != nil || !slices.Equal(records, expected) || !strings.Contains(summary.String(), `"Tax"`) {
+	if err != nil || !slices.Equal(records, expected) || !strings.Contains(summary.String(), `"Tax"`) || !strings.Contains(summary.String(), `"PmtId/InstrId"`) {
 		t.Errorf("records are %q, the summary is %v and the error is %v, expected %q", records, summary, err, expected)
 	}
 }

@@ -119,7 +119,8 @@ func (c *checker) checkCommonFields() {
 	if c.ExecutionDate == "" {
 		return
 	}
-	if _, err := time.Parse(time.DateOnly, c.ExecutionDate); err != nil {
+	// An XML date has no year 0.
+	if date, err := time.Parse(time.DateOnly, c.ExecutionDate); err != nil || date.Year() == 0 {
 		c.addErrorf("execution_date", "value is %.40q, expected a date as YYYY-MM-DD", c.ExecutionDate)
 	} else if c.PayBy != "" && c.ExecutionDate > c.PayBy {
 		c.addErrorf("execution_date", "%s is after the pay_by date %s", c.ExecutionDate, c.PayBy)

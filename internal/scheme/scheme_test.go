@@ -60,6 +60,7 @@ func TestErrorNamesTheFieldAndTheRule(t *testing.T) {
 		"creditor_reference=RF19539007547034": "creditor_reference: \"RF19", "creditor_reference=RF": "creditor_reference: \"RF\"", "creditor_reference=1;reference=x": "creditor_reference: the scheme sepa permits either",
 		"creditor_reference_type=SCOR": "creditor_reference: value is empty", "charge_bearer=SHAR": "charge_bearer: ", "service_level=URGP": "service_level: ",
 		"purpose=salary": "purpose: ", "bic=COBAXXFF": "bic: ", "bic=COBA DEFF": "bic: ", "execution_date=2027-02-29": "execution_date: value is",
+		"execution_date=0000-01-01":                   "execution_date: value is",
 		"execution_date=2028-01-02;pay_by=2028-01-01": "execution_date: 2028-01-02 is after", "beneficiary_street=Weg": "beneficiary_town: value is empty",
 		"debtor_town=Bonn;debtor_country=Germany": "debtor_country: ", "debtor_town=Bonn;debtor_country=DE;debtor_postal_code=" + strings.Repeat("1", 17): "debtor_postal_code: value has 17",
 		general + "bic=CHASUS33;beneficiary=A\u00adB": "beneficiary: \"A\\u00adB\" has an invisible", general + "bic=CHASUS33;executing_bank=A\u200bB": "executing_bank: ",

@@ -115,3 +115,11 @@ func TestClientsRetry(t *testing.T) {
 		command.RequireFailure(t, "must not travel in clear")
 	})
 }
+
+func TestPythonClientWorksAfterFork(t *testing.T) {
+	command := cluster.Command(installPython(t))
+	command.Arguments = []string{"python3", "test/languages/testdata/fork.py", startScriptedGateway(t, "429 overloaded", "404 not_found").url}
+	if output := command.RequireSuccess(t); output != strings.Repeat("not_found: scripted\n", 2) {
+		t.Errorf("output is %q, expected not_found in the child and in the parent", output)
+	}
+}

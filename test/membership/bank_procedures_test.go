@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/cluster"
+	"github.com/purlane/custody/test/suite"
 )
 
 // documentedBank runs the procedures of docs/banks.md. Its fields are the bank's records
@@ -103,12 +105,28 @@ func (b *documentedBank) createSuccessor() {
 }
 
 func TestBankProceduresPayEachDebtOnce(t *testing.T) {
+	checkBankProcedures(t, false)
+}
+
+func TestBankProceduresPayEachPrivateDebtOnce(t *testing.T) {
+	suite.RequireFull(t)
+	checkBankProcedures(t, true)
+}
+
+func checkBankProcedures(t *testing.T, isPrivate bool) {
 	cluster.RunInParallel(t)
-	const oldName, newName, openPeriod = "BANKDEFF", "BANKGB2L", "key-0 sole 2020-01-01T00:00:00Z"
+	const oldName, newName, soleLine = "BANKDEFF", "BANKGB2L", "key-0 debits " + debtorAccount + "\nkey-0 sole "
+	const openPeriod = soleLine + "2020-01-01T00:00:00Z"
+	soleName := oldName
 	f := startFixture(t, 1)
 	var allReceipts []byte
 	signRow := func(requestID, debt, bankName, replaces string) string {
-		path := f.signRows(f.Endpoint, formatRow(requestID, debt, bankName, replaces), 0, "1 signed")
+		row := formatRow(requestID, debt, bankName, replaces)
+		if isPrivate {
+			// A private payout always names its bank.
+			row = formatPrivateRow(requestID, debt, cmp.Or(bankName, soleName), replaces)
+		}
+		path := f.signRows(f.Endpoint, row, 0, "1 signed")
 		allReceipts = append(allReceipts, assert.RequireValue(os.ReadFile(path))...)
 		return path
 	}
@@ -129,14 +147,17 @@ func TestBankProceduresPayEachDebtOnce(t *testing.T) {
 	fresh := signRow("fresh", "misdirected", oldName, "")
 
 	// Move a key.
-	// Move a key.
 	moveTime := time.Now().Add(time.Second).Truncate(time.Millisecond).UTC()
-	oldBank.replaceKeys(openPeriod+" 2021-01-01T00:00:00Z", 1, "cannot end")
+	if !isPrivate { // No private payout relies on a sole period.
+		oldBank.replaceKeys(openPeriod+" 2021-01-01T00:00:00Z", 1, "cannot end")
+	}
 	oldBank.replaceKeys(openPeriod+" "+moveTime.Format(time.RFC3339Nano), 0, "1 keys")
-	newBank.replaceKeys("key-0 sole "+moveTime.Add(-time.Hour).Format(time.RFC3339Nano), 1, "both banks", "--other-keys", oldBank.keysFile)
-	newBank.replaceKeys("key-0 sole "+moveTime.Format(time.RFC3339Nano), 0, "1 keys", "--other-keys", oldBank.keysFile)
+	newBank.replaceKeys(soleLine+moveTime.Add(-time.Hour).Format(time.RFC3339Nano), 1, "both banks", "--other-keys", oldBank.keysFile)
+	newBank.replaceKeys(soleLine+moveTime.Format(time.RFC3339Nano), 0, "1 keys", "--other-keys", oldBank.keysFile)
 	time.Sleep(time.Until(moveTime))
+	soleName = newName
 	moved := signRow("moved", "moved", "", "")
+	soleName = oldName
 
 	// Record a return.
 	words := strings.Fields(f.requireResult(0, "at log size", "bank", "return", "--state", oldBank.ledger, "returned"))
@@ -146,7 +167,9 @@ func TestBankProceduresPayEachDebtOnce(t *testing.T) {
 	// Recover a ledger from a backup that has the last batch, but neither the move nor the return.
 	oldBank.restoreBackup(backup)
 	oldBank.acceptWithKeys(moved, 1, "another key list")
-	oldBank.runAndBook(1, "ends the sole period", "accept", moved)
+	if !isPrivate {
+		oldBank.runAndBook(1, "ends the sole period", "accept", moved)
+	}
 	oldBank.repeatChanges()
 	oldBank.acceptWithKeys(replacement, 0, "1 accepted,")
 	newBank.acceptWithKeys(moved, 0, "1 accepted,")

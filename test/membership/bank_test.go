@@ -24,9 +24,10 @@ import (
 )
 
 const (
-	payoutHeader = "request_id,key_id,amount,currency,beneficiary,reference,account,executing_bank,replaces\n"
-	payeeAccount = "DE89370400440532013000"
-	thiefAccount = "GB82WEST12345698765432"
+	payoutHeader  = "request_id,key_id,amount,currency,beneficiary,reference,account,executing_bank,replaces,scheme,debtor_name,debtor_account\n"
+	debtorAccount = "DE02120300000000202051"
+	payeeAccount  = "DE89370400440532013000"
+	thiefAccount  = "GB82WEST12345698765432"
 )
 
 func (f *fixture) writeFile(name, content string) string {
@@ -56,7 +57,12 @@ func (f *fixture) signRows(endpoint *cluster.Endpoint, rows string, expectedCode
 
 // formatRow returns a payout whose reference names the debt that it pays.
 func formatRow(requestID, debt, bankName, replaces string) string {
-	return fmt.Sprintf("%s,key-0,10.00,EUR,Payee,%s,%s,%s,%s\n", requestID, debt, payeeAccount, bankName, replaces)
+	return fmt.Sprintf("%s,key-0,10.00,EUR,Payee,%s,%s,%s,%s,,,\n", requestID, debt, payeeAccount, bankName, replaces)
+}
+
+// formatPrivateRow is formatRow for a payout of version 4.
+func formatPrivateRow(requestID, debt, bankName, replaces string) string {
+	return strings.TrimSuffix(formatRow(requestID, debt, bankName, replaces), ",,\n") + "sepa,Purlane," + debtorAccount + "\n"
 }
 
 // paymentSystem follows docs/banks.md with the policy of epoch 0.
@@ -91,7 +97,7 @@ func (b *paymentSystem) bookBatches(output string) (paths []string) {
 			b.t.Fatalf("listed batch is %q, expected %q", path, expected)
 		}
 		for line := range strings.Lines(string(assert.RequireValue(os.ReadFile(strings.TrimSpace(path))))) {
-			b.payouts = append(b.payouts, assert.RequireValue(receipt.ParsePayout([]byte(strings.TrimSpace(line)))))
+			b.payouts = append(b.payouts, assert.RequireValue(receipt.ParseRecord([]byte(strings.TrimSpace(line)))))
 		}
 		paths = append(paths, strings.TrimSpace(path))
 	}

@@ -3,6 +3,7 @@ package membership
 import (
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -14,10 +15,11 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/cluster"
 )
 
-// addSubmitter registers a new key under submitterID, and starts a gateway with it.
+// addSubmitter registers a new key under submitterID, and starts a gateway with it and the platform's blinding secret.
 func (f *fixture) addSubmitter(submitterID string) *cluster.Endpoint {
 	directory, address := f.allocatePath(submitterID), fmt.Sprint("127.0.0.1:", f.nextPort)
 	f.nextPort++
@@ -27,6 +29,8 @@ func (f *fixture) addSubmitter(submitterID string) *cluster.Endpoint {
 	f.runCommand(f.approveOperation("grant-keys", submitterID, devnet.GetKeyID(0))...)
 	f.runCommand("setup", "gateway", "--dir", directory, "--genesis", f.genesisFile, "--fingerprint", config.ComputeFingerprint(f.Genesis),
 		"--policy", f.policyFile, "--submitter-id", submitterID, "--listen", address)
+	blindingSecrets := assert.RequireValue(os.ReadFile(filepath.Join(filepath.Dir(f.Manifest.Gateway.ConfigFile), config.BlindingFileName)))
+	cluster.RequireNoError(f.t, os.WriteFile(filepath.Join(directory, config.BlindingFileName), blindingSecrets, 0o600))
 	f.startServer("gateway", directory)
 	manifest := *f.Manifest
 	manifest.Gateway.URL, manifest.Gateway.TokenFile = "http://"+address, filepath.Join(directory, "token")

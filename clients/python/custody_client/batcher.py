@@ -2,13 +2,16 @@
 
 import heapq
 import itertools
+import os
 import random
+import sys
 import threading
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass, field
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
+from weakref import WeakSet
 
 from .errors import CustodyError
 
@@ -50,6 +53,10 @@ class Batcher(Generic[Result]):
         self._options = options
         self._can_log = can_log
         self._send_batch = send_batch
+        self.reset_state()
+        _batchers.add(self)
+
+    def reset_state(self) -> None:
         # The condition guards the fields below. The queue is a heap by the time of the next attempt, and then by arrival.
         self._condition = threading.Condition()
         self._queue: list[tuple[float, int, PendingRequest[Result]]] = []
@@ -155,3 +162,16 @@ class Batcher(Generic[Result]):
             self._pending_count -= 1
         # Each future has its own exception, since raising one adds to its traceback.
         request.future.set_exception(CustodyError(error.code, error.detail, error.retry_after))
+
+
+_batchers: WeakSet[Batcher[Any]] = WeakSet()
+
+
+def _reset_batchers() -> None:
+    """A forked child has none of the parent's threads, so it leaves the pending requests to the parent."""
+    for batcher in _batchers:
+        batcher.reset_state()
+
+
+if sys.platform != "win32":
+    os.register_at_fork(after_in_child=_reset_batchers)
