@@ -53,3 +53,26 @@ So a pending joiner connects its signers only while five current parties state t
 
 The obvious rule makes each joiner after the second a problem. Two liars could then claim to be joiners, and make the gateways refuse calls although five honest parties work.
 Now a joiner fails to contribute only if it reaches fewer than three parties that are none. A third joiner is reported while five other parties remain, as a failed link is.
+
+## Pacing the backfill
+
+A server has no limit for a party that the quorum needs, because that party's catch-up was the live traffic. A joiner's backfill is not, and it lasts for days. Six servers filled the joiner's link, and its votes waited behind them.
+The party now limits its own background fetches by its own round trips. Each figure is one run on eight cores of a busy host, at 6,000 requests/s with 2% of old IDs, while every receipt needs the joiner. The first column had 10^7 entries, and the second 5 × 10^6.
+
+| | Unpaced | Paced |
+|---|---|---|
+| 100 Mbit/s | 19,729 of 90,000 requests refused as `overloaded`; old IDs had a p99 of 2.1 s | no miss; p50 581 ms, p99 1,024 ms |
+| 1 Gbit/s | p50 581 ms, p99 1,076 ms | p50 259 ms, p99 654 ms |
+
+## Measurements
+
+[Performance](../docs/performance.md#a-long-log) has the table. These are the things that it does not say.
+
+- `BenchmarkLoad` had `-duration 12s`. The two smaller sizes ran at the same time, on 16 cores each and on one disk. The previous release had all its filters in memory, and used scalar arithmetic on that processor. Its p99 was 156 to 159 ms, and 292 and 326 ms in the first run. It needed 158 to 225 MiB, restarted in 0.47 to 1.18 s, and was complete after 17 and 59 s.
+- So the fixed memory costs 10 to 40 ms of p99 when seven parties share one disk. The release's p99 with five parties was 158 to 167 ms, because it had all entries by then.
+- I let only the third round wait for the backfill. So the second and third runs of the load at 10^8 met a party that was still a joiner, which was also the one whose reads were counted and which was restarted.
+- The third rejoin at 10^8 printed no result. The length of its round fits my timeout of 330 s, and at the rate of 10^7 it needed 620 s, but I did not see its logs. On three cores, with 10^8 compressible entries and 1,000 requests/s, a party counted after 3.2 s, had its index after 140 s, and was complete after 285 s, with every answer right.
+- The design calculated 7.8 days until a party is complete from its peers. The measured rate gives 29, because the blocks are fetched with one request at a time, as in the previous release. Each block authenticates its parent, but the requests could be sent ahead.
+- Some replicas had 1.1 GiB of resident memory, and I first suspected the backfill. It was the collector's ballast of 768 MiB, which the runtime cleared in one of 40 starts.
+
+Not measured: 100,000 payouts a second with a cold index, the merge of a base of real size, a start that loads 8 GiB of filters, and packet loss.
