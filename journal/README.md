@@ -139,6 +139,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Model review of the membership protocol](review-membership.md)
 - [Review of the payment path](review-payments.md)
 - [Model review of the ways to pay twice or never](review-paying-once.md)
+- [Model review of ISO 20022 files and the clients](review-iso20022-and-clients.md)
 - [Model review of replication, storage and verification](review-replication.md)
 - [Model review of the rebuilt catch-up](review-catch-up.md)
 - [Model review of the rejoin rule, and of a submitter's effect on leaders](review-rejoin.md)
