@@ -153,5 +153,6 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Model review of the changed tests, the closed issues and the store's components](review-changed-tests.md)
 - [Model review of the rolling upgrade, the waits for fsync and the leader timeout](review-upgrade-and-fsyncs.md)
 - [Model review of the design for ten years](review-ten-year-log.md)
+- [Model review of the archive](review-archive.md)
 - [Model review of the joiner and of old envelopes, as built](review-joiner.md)
 - [Model review of derived keys and paged snapshots](review-derived-keys.md)

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -115,6 +116,10 @@ func (c *s3Cluster) deleteOldData(t *testing.T) {
 	assert.RequireNoError(t, largelog.ExtendLog(t.Context(), c.options.Directory, largelog.Options{RequestsPerEnvelope: 1, EnvelopesPerBlock: 1, EmptyBlockCount: largelog.RetentionBlockCount}))
 	for path, content := range catalogs {
 		assert.RequireNoError(t, os.WriteFile(path, content, config.SecretMode))
+	}
+	// The new blocks have made the second segment of the chain deletable.
+	if output := c.newStoreCommand(t, 7, "free-space").RequireSuccess(t); !strings.Contains(output, "moved to the archive: 1.") {
+		t.Errorf("store free-space has printed %q, expected one segment", output)
 	}
 	c.Cluster = cluster.Start(t, c.options)
 	for _, id := range protocol.AllParties.ListMembers() {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"path"
 	"strconv"
 	"strings"
@@ -156,7 +155,7 @@ func (a *archiveSource) readRecords(ctx context.Context, requested RecordRange, 
 		a.archiveMetrics.recordRead(len(data), err != nil && ctx.Err() == nil)
 		return data, err
 	}, segmentSize, span)
-	if err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !errors.Is(err, ErrCorrupt) {
 		return nil, err
 	}
 	if err == nil {
@@ -172,17 +171,17 @@ func (a *archiveSource) readRecords(ctx context.Context, requested RecordRange, 
 }
 
 // readRange reports an object as corrupt if its read fails both before and after a successful one of `owner`.
-// So a bad sector or a cold storage class causes a repair, and an outage does not.
+// So an absent object, a bad sector or a cold storage class causes a repair, and an outage or an unmounted file system does not.
 func (a *archiveSource) readRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
 	data, err := a.Bucket.ReadObject(ctx, name, offset, length)
-	if err == nil || errors.Is(err, fs.ErrNotExist) || ctx.Err() != nil || a.isUnreachable.Load() {
+	if err == nil || ctx.Err() != nil || a.isUnreachable.Load() {
 		return data, err
 	}
 	if _, ownerErr := readArchiveID(ctx, a.Bucket, a.catalog.current.Load().Owner); ownerErr != nil {
 		return nil, err
 	}
 	if data, err = a.Bucket.ReadObject(ctx, name, offset, length); err != nil && ctx.Err() == nil {
-		return nil, durable.NewCorruptError("the object is unreadable: %w", err)
+		return nil, durable.NewCorruptError("read the object: %w", err)
 	}
 	return data, err
 }

@@ -127,3 +127,40 @@ func TestChainSegmentIsDeletedOnlyWithAllItsBlocks(t *testing.T) {
 		})
 	}
 }
+
+// The backup is from before the first upload, so it has no tags for the segments that the adopted catalog marks as leaving.
+func TestRestoredBackupReportsNoDamage(t *testing.T) {
+	t.Parallel()
+	original := newSealedStore(t, getAgedChain())
+	s := original.copyStore(t)
+	original.reopen(nil)
+	assert.RequireNoError(t, original.runToDeletion())
+	s = newArchivedStore(t, s.chain, s.directory, original.bucket.directory)
+	s.reopen(nil)
+	s.runArchiver()
+	if size := s.GetLeavingSize(); size != 2*agedSegmentEntries {
+		t.Fatalf("%d entries are leaving, expected the two segments of the archive's catalog", size)
+	}
+	assert.RequireNoError(t, s.scrubber.scrubRanges(skipThrottling))
+	if s.isExcludedByTag(100, s.chain.ids[100]) {
+		t.Error("an absent tag excludes the ID of its entry")
+	}
+	requireDamageCount(t, s.Store, 0)
+
+	assert.RequireNoError(t, s.runToDeletion())
+	s.requireDeleted()
+	s.reopen(nil)
+	assert.RequireNoError(t, s.scrubber.scrubRanges(skipThrottling))
+	requireDamageCount(t, s.Store, 0)
+	assert.RequireValue(s.ReadRecords([]uint64{ceremonyIndex}))
+}
+
+func TestUnmountedArchiveCausesNoDamageReport(t *testing.T) {
+	t.Parallel()
+	s := newAgedStore(t, getAgedChain())
+	s.reopen(nil)
+	s.bucket.setFault(emptyFault)
+	if _, err := s.NewReader(t.Context(), ReachIntake).ReadEntry(100); !errors.Is(err, ErrUnavailable) || len(s.archive.suspects) > 0 {
+		t.Errorf("the read has error %v and has reported %d objects, expected ErrUnavailable and none", err, len(s.archive.suspects))
+	}
+}

@@ -14,7 +14,7 @@ func (s *logScan) scanLeavingEntries(begin, end uint64) error {
 	reader := s.newReader()
 	for number, listEnd := begin/entriesPerIDList, (end-1)/entriesPerIDList+1; number < listEnd; {
 		if s.visitID == nil {
-			if err := s.verifySummary(number); err == nil {
+			if err := s.verifySummary(number); err == nil || errors.Is(err, ErrCorrupt) && !reader.canFetch() && s.log.isSummaryOptional(number*entriesPerIDList) {
 				number++
 				continue
 			} else if !errors.Is(err, ErrCorrupt) || !reader.canFetch() {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -86,6 +87,13 @@ func (l *logStore) checkSummaryRead(index uint64, err error) error {
 	return l.checkLogRead(index, err)
 }
 
+// isSummaryOptional reports whether the chunk's file of the entry at index still exists. A restored backup lacks
+// the tags and kept chunks of such a segment, and the archiver writes them before it deletes the file.
+func (l *logStore) isSummaryOptional(index uint64) bool {
+	_, err := os.Stat(l.tree.tables[0].GetSegmentPath(index / l.limits.countSegmentEntries()))
+	return err == nil
+}
+
 // isExcludedByTag reports whether the entry at index is known not to have the index key. It
 // reads no chunk, and reports false for an entry that is local or whose tag is unreadable.
 func (l *logStore) isExcludedByTag(index uint64, key []byte) bool {
@@ -93,6 +101,9 @@ func (l *logStore) isExcludedByTag(index uint64, key []byte) bool {
 		return false
 	}
 	record, err := l.readTagRecord(index / entriesPerTagRecord)
+	if err != nil && l.isSummaryOptional(index) {
+		return false
+	}
 	return l.checkSummaryRead(index, err) == nil && record.getTag(index) != computeTag(key)
 }
 
