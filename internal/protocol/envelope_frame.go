@@ -33,8 +33,6 @@ const (
 
 	sharedPrefixBits = 7
 	messageSizeBits  = 15
-
-	maxEncodedRequestSize = 1 + MaxRequestIDSize + 1 + MaxNameSize + 2 + SaltSize + MaxMessageSize
 )
 
 var errMalformedFrame = errors.New("envelope frame is malformed")
@@ -139,18 +137,27 @@ func newFrameDecoder(frame []byte) (*frameDecoder, error) {
 	return d, nil
 }
 
-// appendRequest appends the next request to data, and lets request alias it. The result is
+// appendIDs appends the next request up to its opening, and lets request alias data. The result is
 // meaningful only if the reader is still valid, and data has not outgrown its capacity.
-func (d *frameDecoder) appendRequest(data []byte, request, previous *Request) []byte {
+func (d *frameDecoder) appendIDs(data []byte, request, previous *Request) []byte {
 	data, request.ID = unpackID(d.reader, data, previous.ID)
 	data, request.KeyID = unpackID(d.reader, data, previous.KeyID)
 	data = append(data, 0, 0)
 	request.OpeningOffset = len(data)
-	if d.salts != nil {
-		data, d.salts = append(data, d.salts[:SaltSize]...), d.salts[SaltSize:]
-	} else {
-		data = append(data, d.reader.ReadBytes(SaltSize)...)
+	return data
+}
+
+func (d *frameDecoder) readSalt() (salt []byte) {
+	if d.salts == nil {
+		return d.reader.ReadBytes(SaltSize)
 	}
+	salt, d.salts = d.salts[:SaltSize], d.salts[SaltSize:]
+	return salt
+}
+
+// appendOpening appends the rest of the request after appendIDs.
+func (d *frameDecoder) appendOpening(data []byte, request *Request) []byte {
+	data = append(data, d.readSalt()...)
 	if d.isPrivate {
 		data = unpackPrivateMessage(d.reader, data, request)
 	} else {
@@ -159,38 +166,6 @@ func (d *frameDecoder) appendRequest(data []byte, request, previous *Request) []
 	request.Opening = data[request.OpeningOffset:]
 	binary.BigEndian.PutUint16(data[request.OpeningOffset-2:], uint16(len(request.Opening)))
 	return data
-}
-
-// DecodeOpenings returns the salt and message at each of offsets, which are Request.OpeningOffset values in
-// ascending order. It is for packed frames that ParseFrame has accepted before. Unlike DecodeFrame, it
-// stops after the last of offsets, and keeps only two requests in memory.
-func DecodeOpenings(frame []byte, offsets []int) ([][]byte, error) {
-	if !IsPackedFrame(frame) {
-		return nil, errMalformedFrame
-	}
-	decoder, err := newFrameDecoder(frame)
-	if err != nil {
-		return nil, err
-	}
-	var requests [2]Request
-	capacity := min(decoder.size, maxEncodedRequestSize)
-	buffers := [2][]byte{make([]byte, 0, capacity), make([]byte, 0, capacity)}
-	openings, requestOffset := make([][]byte, 0, len(offsets)), len(decoder.envelope.Bytes)
-	for position := 0; position < decoder.requestCount && len(openings) < len(offsets); position++ {
-		request := &requests[position%2]
-		data := decoder.appendRequest(buffers[position%2], request, &requests[1-position%2])
-		if !decoder.reader.IsValid() {
-			return nil, errMalformedFrame
-		}
-		for len(openings) < len(offsets) && offsets[len(openings)] == requestOffset+request.OpeningOffset {
-			openings = append(openings, bytes.Clone(request.Opening))
-		}
-		requestOffset += len(data)
-	}
-	if len(openings) < len(offsets) {
-		return nil, fmt.Errorf("envelope has no salt and message at offset %d", offsets[len(openings)])
-	}
-	return openings, nil
 }
 
 // unpackFrame accepts a packed frame only if encodeFrame returns it for the result. It
@@ -206,7 +181,7 @@ func unpackFrame(frame []byte) (*Envelope, error) {
 	previous := new(Request)
 	for position := range envelope.Requests {
 		request := &envelope.Requests[position]
-		data, previous = decoder.appendRequest(data, request, previous), request
+		data, previous = decoder.appendOpening(decoder.appendIDs(data, request, previous), request), request
 		// With room for the signature, data is still in its first allocation, as the requests require.
 		if !reader.IsValid() || len(data)+len(signature) > size {
 			return nil, errMalformedFrame

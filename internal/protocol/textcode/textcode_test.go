@@ -42,6 +42,10 @@ func FuzzTextRoundTrip(f *testing.F) {
 		if !bytes.Equal(decoded, text) || reader.ReadBits(3) != 5 || !reader.IsValid() {
 			t.Fatalf("%q decodes as %q", text, decoded)
 		}
+		reader = NewReader(encoded)
+		if length := reader.SkipText(); length != len(text) || reader.ReadBits(3) != 5 {
+			t.Fatalf("skipping %q gives the length %d, or ends at another bit", text, length)
+		}
 		if len(text) > 0 {
 			reader = NewReader(encoded)
 			reader.AppendText(make([]byte, 0, len(text)-1))
