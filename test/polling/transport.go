@@ -4,19 +4,21 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"sync"
+	"syscall"
 )
 
 const maxBodySize = 32 << 20
 
 // Transport is an http.RoundTripper for plain HTTP/1.1 that does its I/O on the
 // calling goroutine, which takes less CPU time than http.Transport. It obeys
-// the deadline of a request's context, but its cancellation only until it sends. It does not
-// retry on a connection that the server has closed.
+// the deadline of a request's context, but its cancellation only until it sends. Like
+// http.Transport, it repeats a request on a new connection if the server has closed an idle one.
 type Transport struct {
 	// ConnectionsPerHost is the limit beyond which requests wait. The default is 1.
 	ConnectionsPerHost int
@@ -45,20 +47,24 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, request.Context().Err()
 	}
 	defer func() { pool <- conn }()
-	if conn == nil {
-		address := net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), "80"))
-		socket, err := new(net.Dialer).DialContext(request.Context(), "tcp", address)
-		if err != nil {
-			return nil, err
+	for isNew := conn == nil; ; isNew = true {
+		if isNew {
+			address := net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), "80"))
+			socket, err := new(net.Dialer).DialContext(request.Context(), "tcp", address)
+			if err != nil {
+				return nil, err
+			}
+			conn = &connection{Conn: socket, reader: bufio.NewReaderSize(socket, 2048)}
 		}
-		conn = &connection{Conn: socket, reader: bufio.NewReaderSize(socket, 2048)}
+		response, err := conn.exchangeRequest(request)
+		if err != nil || response.Close {
+			conn.Close()
+			conn = nil
+		}
+		if isClosed := errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE); isNew || !isClosed {
+			return response, err
+		}
 	}
-	response, err := conn.exchangeRequest(request)
-	if err != nil || response.Close {
-		conn.Close()
-		conn = nil
-	}
-	return response, err
 }
 
 func (t *Transport) getPool(host string) chan *connection {
