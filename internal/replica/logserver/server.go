@@ -28,7 +28,8 @@ import (
 )
 
 const (
-	maxConnections    = 8192
+	// maxConnections exceeds the 10,000 monitors of the target. If more poll in turn, each has lost its connection by its next poll.
+	maxConnections    = 16384
 	maxHeaderBytes    = 8 << 10
 	readTimeout       = 5 * time.Second
 	writeTimeout      = 30 * time.Second
