@@ -9,8 +9,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
+	"github.com/purlane/custody/internal/account"
 	"github.com/purlane/custody/internal/approval"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
@@ -35,8 +37,9 @@ type currencyReview struct {
 	total
 	// largest is sorted by descending amount, and then by position in the file.
 	largest []receipt.Payout
-	// payeeTotals is keyed by describePayee.
+	// payeeTotals is keyed by identifyPayee. payeeNames has one spelling of each that has several payouts.
 	payeeTotals map[string]total
+	payeeNames  map[string]string
 }
 
 // total has a sum of 128 bits, which approval.MaxPayouts amounts cannot overflow.
@@ -70,10 +73,13 @@ func (r *Review) addPayout(payout *Payout) error {
 	}
 	code, minorUnits := fields.Amount.Currency.String(), fields.Amount.MinorUnits
 	if r.currencies[code] == nil {
-		r.currencies[code] = &currencyReview{payeeTotals: map[string]total{}}
+		r.currencies[code] = &currencyReview{payeeTotals: map[string]total{}, payeeNames: map[string]string{}}
 	}
-	currency, payee := r.currencies[code], describePayee(&fields)
+	currency, payee := r.currencies[code], identifyPayee(&fields)
 	currency.total, currency.payeeTotals[payee] = currency.addAmount(minorUnits), currency.payeeTotals[payee].addAmount(minorUnits)
+	if currency.payeeTotals[payee].count == 2 {
+		currency.payeeNames[payee] = describePayee(new(removeRedundantBank(fields)))
+	}
 	currency.largest = insertLargest(currency.largest, fields, r.largestCount, func(other receipt.Payout) bool { return other.Amount.MinorUnits >= minorUnits })
 	if !r.keyIDs[fields.KeyID] {
 		r.keyIDs[strings.Clone(fields.KeyID)] = true
@@ -116,6 +122,33 @@ func describePayee(payout *receipt.Payout) string {
 	return text
 }
 
+// removeRedundantBank clears the fields that the author of a request can vary for one destination.
+func removeRedundantBank(payout receipt.Payout) receipt.Payout {
+	const institutionLength = 8 // A BIC continues with its branch.
+	switch {
+	case account.IsIBAN(payout.Account):
+		payout.ClearingSystem, payout.BankCode, payout.BIC = "", "", ""
+	case payout.BankCode != "":
+		payout.BIC = ""
+	default:
+		payout.BIC = payout.BIC[:min(len(payout.BIC), institutionLength)]
+	}
+	return payout
+}
+
+// identifyPayee is equal for the spellings of one destination, so that they do not divide its sum. It
+// ignores letter case, separators and leading zeros: adding the sums of two payees hides nothing.
+func identifyPayee(payout *receipt.Payout) string {
+	reduced := removeRedundantBank(*payout)
+	name := strings.Map(func(character rune) rune {
+		if unicode.IsLetter(character) || unicode.IsDigit(character) {
+			return unicode.ToUpper(character)
+		}
+		return -1
+	}, cmp.Or(reduced.Account, reduced.Beneficiary))
+	return reduced.ClearingSystem + reduced.BankCode + reduced.BIC + " " + strings.TrimLeft(name, "0")
+}
+
 // String puts the totals last, where no other text can scroll them out of view.
 func (r *Review) String() string {
 	var text strings.Builder
@@ -141,7 +174,7 @@ func (r *Review) String() string {
 	for _, code := range codes {
 		totals := r.currencies[code].payeeTotals
 		for _, payee := range listRepeatedPayees(totals, r.largestCount) {
-			fmt.Fprintf(&text, "%s%20s  in %d payouts to %s\n", heading, totals[payee].formatSum(code)+" "+code, totals[payee].count, payee)
+			fmt.Fprintf(&text, "%s%20s  in %d payouts to %s\n", heading, totals[payee].formatSum(code)+" "+code, totals[payee].count, r.currencies[code].payeeNames[payee])
 			heading = ""
 		}
 	}

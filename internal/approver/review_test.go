@@ -25,10 +25,13 @@ func buildClearPayout(number int, minorUnits uint64, beneficiary, account string
 	return &Payout{Message: assert.RequireValue(fields.BuildMessage())}
 }
 
-func buildPrivatePayout() *Payout {
+func buildPrivatePayout(edits ...func(*receipt.Payout)) *Payout {
 	fields := receipt.Payout{
 		RequestID: "p-1", KeyID: "key-1", Amount: receipt.Amount{Currency: receipt.Currency{'G', 'B', 'P'}, MinorUnits: 700}, ExecutingBank: "BANKGB22", Beneficiary: "Ada", Account: "31926819", BlindingID: "00000001",
 		Details: receipt.Details{Scheme: "general", DebtorName: "Purlane", DebtorAccount: "DE02120300000000202051", BankCode: "601613", ClearingSystem: "GBDSC"},
+	}
+	for _, edit := range edits {
+		edit(&fields)
 	}
 	payout := &Payout{Instruction: assert.RequireValue(fields.BuildInstruction()), InstructionSalt: make([]byte, receipt.SaltSize)}
 	fields.InstructionHash = receipt.HashInstruction(payout.InstructionSalt, payout.Instruction)
@@ -77,6 +80,36 @@ Cluster: 07` + strings.Repeat("0", 62) + "\n"
 	for _, payout := range payouts {
 		if !signed.CoversMessage(payout.Message) {
 			t.Errorf("the approval lacks %s", payout.Message)
+		}
+	}
+}
+
+func TestReviewAddsAllSpellingsOfOnePayee(t *testing.T) {
+	const iban = "DE67120300000000100001"
+	buildPayout := func(account, bankCode, bic string) *Payout {
+		return buildPrivatePayout(func(fields *receipt.Payout) {
+			fields.Account, fields.BankCode, fields.BIC = account, bankCode, bic
+			if bankCode == "" {
+				fields.ClearingSystem = ""
+			}
+		})
+	}
+	for _, c := range []struct {
+		name, expected string
+		first, second  *Payout
+	}{
+		{"IBAN with two BICs", `in 2 payouts to "` + iban + `"` + "\n", buildPayout(iban, "", "BYLADEM1001"), buildPayout(iban, "", "COBADEFF")},
+		{"bank code with two BICs", `in 2 payouts to "31926819"`, buildPayout("31926819", "601613", "NWBKGB2L"), buildPayout("31926819", "601613", "")},
+		{"two branches", `in 2 payouts to "31926819"`, buildPayout("31926819", "", "NWBKGB2L001"), buildPayout("31926819", "", "NWBKGB2L")},
+		{"leading zeros", "in 2 payouts", buildPayout("0031926819", "601613", ""), buildPayout("31926819", "601613", "")},
+		{"separators", "in 2 payouts", buildClearPayout(0, 1, "A", "60-16-13 31926819"), buildClearPayout(1, 1, "B", "60161331926819")},
+		{"letter case", "in 2 payouts", buildClearPayout(0, 1, "Eve Ltd.", ""), buildClearPayout(1, 1, "EVE LTD", "")},
+		{"two bank codes", "GBP              2         2", buildPayout("31926819", "601613", ""), buildPayout("31926819", "601614", "")},
+		{"two banks", "GBP              2         2", buildPayout("31926819", "", "NWBKGB2L"), buildPayout("31926819", "", "BARCGB22")},
+	} {
+		review := assert.RequireValue(ReviewRequest(strings.NewReader(writeRequest(2, c.first, c.second)), 1))
+		if !strings.Contains(review.String(), c.expected) {
+			t.Errorf("%s: expected %q in\n%s", c.name, c.expected, review)
 		}
 	}
 }
