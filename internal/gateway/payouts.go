@@ -78,7 +78,11 @@ func (h *Handler) admitPayouts(c *call) (payouts []*privatePayout, secrets []con
 	payouts, err = decodePayouts(c, &secrets[0], time.Now())
 	for _, p := range selectPayouts(payouts, (*privatePayout).isUnanswered) {
 		// A prepared message reaches no Signer, and a lookup precedes some of the others.
-		if p.result.Err = c.signer.checkRequest(&p.Request); p.result.Err != nil {
+		p.result.Err = c.signer.checkRequest(&p.Request)
+		if p.result.Err == nil && p.replacesID != "" {
+			p.result.Err = c.signer.checkReading("the receipt of a replacement contains that of the payout in replaces")
+		}
+		if p.result.Err != nil {
 			p.objection, p.Message = nil, nil
 		}
 	}

@@ -11,7 +11,8 @@ import (
 )
 
 // scopedSigner is the only Signer that a route has. It passes on no request outside its token's
-// keys and prefix, and returns no receipt or message of another key.
+// keys and prefix, and returns no receipt or message of another key. Without the routes receipts, it returns only
+// messages that the caller has sent.
 type scopedSigner struct {
 	unscoped  Signer
 	approvers *approverTable
@@ -44,10 +45,22 @@ func (s *scopedSigner) checkRequest(request *client.Request) *client.Error {
 	return s.refuseRequest(reason)
 }
 
-// hideOtherKey removes from a conflict what is logged under a key outside the scope.
-func (s *scopedSigner) hideOtherKey(err error) error {
-	if problem := client.AsError(err); problem != nil && problem.LoggedKeyID != "" && s.token.CheckKey(problem.LoggedKeyID) != nil {
+// checkReading refuses a response with a message that the caller has not sent, unless its token has the routes receipts.
+func (s *scopedSigner) checkReading(situation string) *client.Error {
+	if err := s.token.CheckRoutes(tokens.RoutesReceipts); err != nil {
+		return s.refuseRequest(fmt.Errorf("%s, and %w", situation, err))
+	}
+	return nil
+}
+
+// redactConflict removes from a conflict what the token may not read.
+func (s *scopedSigner) redactConflict(err error) error {
+	switch problem := client.AsError(err); {
+	case problem == nil || problem.LoggedKeyID == "":
+	case s.token.CheckKey(problem.LoggedKeyID) != nil:
 		return client.Errorf(problem.Code, "request_id is logged with a key that token %q may not use", s.token.Name)
+	case s.token.CheckRoutes(tokens.RoutesReceipts) != nil:
+		return &client.Error{Code: problem.Code, Detail: problem.Detail, LoggedKeyID: problem.LoggedKeyID}
 	}
 	return err
 }
@@ -58,9 +71,9 @@ func (s *scopedSigner) Sign(ctx context.Context, request client.Request) (*recei
 	}
 	if s.approvers == nil {
 		signed, err := s.unscoped.Sign(ctx, request)
-		return signed, s.hideOtherKey(err)
+		return signed, s.redactConflict(err)
 	}
-	results, err := s.hideOtherKeys(s.approvers.signBatch(ctx, s.unscoped, []client.Request{request}, nil))
+	results, err := s.redactConflicts(s.approvers.signBatch(ctx, s.unscoped, []client.Request{request}, nil))
 	if err != nil {
 		return nil, err
 	}
@@ -74,20 +87,20 @@ func (s *scopedSigner) SignBatch(ctx context.Context, requests []client.Request)
 	if !s.token.IsRestricted() {
 		return signPermitted(ctx, requests)
 	}
-	return s.hideOtherKeys(forwardPermitted(ctx, requests, signPermitted, func(request *client.Request) client.Result {
+	return s.redactConflicts(forwardPermitted(ctx, requests, signPermitted, func(request *client.Request) client.Result {
 		return client.Result{Err: s.checkRequest(request)}
 	}))
 }
 
 // signPrivate is SignBatch, but lets approval services see the instructions. Each payout must have passed checkRequest.
 func (s *scopedSigner) signPrivate(ctx context.Context, payouts []*privatePayout) ([]client.Result, error) {
-	return s.hideOtherKeys(s.approvers.signBatch(ctx, s.unscoped, listRequests(payouts), payouts))
+	return s.redactConflicts(s.approvers.signBatch(ctx, s.unscoped, listRequests(payouts), payouts))
 }
 
-func (s *scopedSigner) hideOtherKeys(results []client.Result, err error) ([]client.Result, error) {
+func (s *scopedSigner) redactConflicts(results []client.Result, err error) ([]client.Result, error) {
 	for i, result := range results {
 		if result.Err != nil {
-			results[i].Err = client.AsError(s.hideOtherKey(result.Err))
+			results[i].Err = client.AsError(s.redactConflict(result.Err))
 		}
 	}
 	return results, err
@@ -134,7 +147,7 @@ func (s *scopedSigner) GetReceipt(ctx context.Context, requestID string) (*recei
 	if err == nil && s.token.CheckKey(signed.KeyID) != nil {
 		return nil, s.refuseRequest(fmt.Errorf("request_id %q is logged with a key that token %q may not use", requestID, s.token.Name))
 	}
-	return signed, s.hideOtherKey(err)
+	return signed, s.redactConflict(err)
 }
 
 func (s *scopedSigner) CancelRequest(ctx context.Context, request client.Request) (client.CancelResult, error) {
@@ -142,7 +155,12 @@ func (s *scopedSigner) CancelRequest(ctx context.Context, request client.Request
 		return client.CancelResult{}, problem
 	}
 	result, err := s.unscoped.CancelRequest(ctx, request)
-	return result, s.hideOtherKey(err)
+	if result.Receipt != nil && len(request.Message) == 0 {
+		if problem := s.checkReading("request_id is signed, so it must not be reissued. This call has no message"); problem != nil {
+			return client.CancelResult{}, problem
+		}
+	}
+	return result, s.redactConflict(err)
 }
 
 func (s *scopedSigner) GetAllowances(ctx context.Context, keyID string) (client.Allowances, error) {

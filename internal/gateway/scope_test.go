@@ -159,6 +159,44 @@ func TestScopeHoldsOnEveryRoute(t *testing.T) {
 	}
 }
 
+// loggedSigner has logged every ID under key-0, with hiddenMessage.
+type loggedSigner struct{ echoSigner }
+
+func (s loggedSigner) GetReceipt(ctx context.Context, requestID string) (*receipt.Receipt, error) {
+	return s.Sign(ctx, client.Request{RequestID: requestID, KeyID: "key-0", Message: []byte(hiddenMessage)})
+}
+
+func (s loggedSigner) CancelRequest(ctx context.Context, request client.Request) (client.CancelResult, error) {
+	if len(request.Message) > 0 && string(request.Message) != hiddenMessage {
+		return client.CancelResult{}, &client.Error{Code: client.CodeRequestIDConflict, LoggedKeyID: "key-0", LoggedMessage: []byte(hiddenMessage)}
+	}
+	signed, err := s.GetReceipt(ctx, request.RequestID)
+	return client.CancelResult{Receipt: signed}, err
+}
+
+func TestOnlyTheRoutesReceiptsRevealAMessage(t *testing.T) {
+	s := startServer(t, loggedSigner{})
+	s.setSecrets(firstSecret)
+	for _, c := range []struct{ path, body, expectedCode string }{
+		{"/v1/cancel", `{"request_id":"a","key_id":"key-0"}`, "forbidden"},
+		{"/v1/cancel", formatRequest("a", "key-0", []byte("other")), "request_id_conflict"},
+		{"/v1/payouts", wrapPayouts(formatPayout("b", `"key-0"`, `"key-0", "replaces": "a"`)), "forbidden"},
+	} {
+		for _, routes := range [][]string{{"pay", "cancel"}, allRouteGroups} {
+			bearer, mayRead := s.installToken(config.ScopedToken{Routes: routes, Keys: []string{"key-0"}}), slices.Contains(routes, "receipts")
+			response := s.sendRequest(http.MethodPost, c.path, bearer, strings.NewReader(c.body))
+			if code := response.listCodes(); !mayRead && code != c.expectedCode || mayRead && code == "forbidden" ||
+				bytes.Contains(response.body, []byte("aGlkZGVu")) != mayRead {
+				t.Errorf("%s %s with the routes %s: %s", c.path, c.body, routes, response.body)
+			}
+		}
+	}
+	bearer := s.installToken(config.ScopedToken{Routes: []string{"cancel"}, Keys: []string{"key-0"}})
+	if response := s.sendRequest(http.MethodPost, "/v1/cancel", bearer, strings.NewReader(formatRequest("a", "key-0", []byte(hiddenMessage)))); response.status != http.StatusOK {
+		t.Errorf("a cancellation with the logged message got %s, expected its receipt", response.body)
+	}
+}
+
 func TestMetricsAndLogNameTheToken(t *testing.T) {
 	var log bytes.Buffer
 	s := startServer(t, echoSigner{})
