@@ -233,7 +233,7 @@ func TestParseNamesTheDefect(t *testing.T) {
 	data, _ := json.Marshal(signMessages(t, 0, testCluster, testExpiry, messages).NarrowTo(messages[1:3]))
 	for _, test := range [][3]string{
 		{`"version":1`, `"version":2,"new":1`, "version is 2"},
-		{`"version":1`, `"version":1,"new":1`, "unknown field"},
+		{`"version":1`, `"version":1,"new":1`, `unknown object member name "new"`},
 		{`"cluster_id":"01`, `"cluster_id":"`, "cluster_id"},
 		{`"payout_count":5`, `"payout_count":0`, "payout_count"},
 		{`"payout_count":5`, `"payout_count":4`, "proof has"},
@@ -241,7 +241,7 @@ func TestParseNamesTheDefect(t *testing.T) {
 		{`[[1,2]]`, `[[2,1],[1,1]]`, "range 1"},
 		{`[[1,2]]`, `[[4294967295,2]]`, "range 0"},
 		{`:00Z"`, `:00.5Z"`, "expires_at"},
-		{`"}`, `"}{}`, "data follows"},
+		{`"}`, `"}{}`, "after top-level value"},
 	} {
 		changed := strings.Replace(string(data), test[0], test[1], 1)
 		if _, err := Parse([]byte(changed)); changed == string(data) || !strings.Contains(fmt.Sprint(err), test[2]) {

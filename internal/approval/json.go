@@ -3,10 +3,11 @@ package approval
 import (
 	"bytes"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/go-json-experiment/json"
 )
 
 const (
@@ -66,9 +67,8 @@ func Parse(data []byte) (*Approval, error) {
 
 func parseJSON(data []byte) (*Approval, error) {
 	var encoded approvalJSON
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(&encoded)
+	// A Decoder would copy data into a buffer that it doubles.
+	err := json.Unmarshal(data, &encoded, json.RejectUnknownMembers(true))
 	approval := new(Approval)
 	clusterID, hexErr := hex.DecodeString(encoded.ClusterID)
 	switch {
@@ -76,8 +76,6 @@ func parseJSON(data []byte) (*Approval, error) {
 		return nil, fmt.Errorf("version is %d, expected %d", encoded.Version, jsonVersion)
 	case err != nil:
 		return nil, err
-	case len(bytes.TrimSpace(data[decoder.InputOffset():])) > 0:
-		return nil, errors.New("data follows the JSON object")
 	case hexErr != nil || len(clusterID) != len(approval.clusterID):
 		return nil, fmt.Errorf("cluster_id is not %d hexadecimal digits", 2*len(approval.clusterID))
 	case len(encoded.Approver) != len(approval.approver):

@@ -95,6 +95,9 @@ func (r *treeReader) readSubtree(subtree span) (hash [32]byte) {
 // GetSize returns the number of approved payouts, known or not.
 func (t *Tree) GetSize() int { return int(t.size) }
 
+// CountKnownLeaves returns the number of payouts that t can prove.
+func (t *Tree) CountKnownLeaves() int { return len(t.leaves) }
+
 // GetRoot returns the hash that identifies the batch.
 func (t *Tree) GetRoot() [32]byte { return t.root }
 

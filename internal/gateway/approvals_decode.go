@@ -39,4 +39,37 @@ func readApprovals(decoder *jsontext.Decoder, approvals *[]*client.Approval) (pr
 	return problem, err
 }
 
+// narrowApprovals returns the parts of approvals that cover messages. The SDK can retain a request after its
+// call has released its memory, and counts only the message, so a request must not refer to a whole approval file.
+func narrowApprovals(approvals []*client.Approval, messages ...[]byte) (narrowed []*client.Approval) {
+	for _, candidate := range approvals {
+		if candidate.GetTree().CountKnownLeaves() > len(messages) {
+			candidate = candidate.NarrowTo(messages)
+		}
+		if candidate != nil {
+			narrowed = append(narrowed, candidate)
+		}
+	}
+	return narrowed
+}
+
+// shareApprovals adds the approvals of a whole body to each of its requests.
+func shareApprovals(approvals []*client.Approval, requestCount int, getRequest func(position int) *client.Request) {
+	if len(approvals) == 0 {
+		return
+	}
+	messages := make([][]byte, requestCount)
+	for position := range messages {
+		messages[position] = getRequest(position).Message
+	}
+	approvals = narrowApprovals(approvals, messages...)
+	for position := range requestCount {
+		if request := getRequest(position); request.Approvals == nil {
+			request.Approvals = approvals
+		} else {
+			request.Approvals = append(request.Approvals, approvals...)
+		}
+	}
+}
+
 var errTooManyApprovals = client.Errorf(client.CodeInvalidRequest, "%s has more than %d elements", approvalsName, client.MaxApprovals)

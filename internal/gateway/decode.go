@@ -82,13 +82,7 @@ func decodeBatch(body io.Reader) (requests []client.Request, results []client.Re
 	if err != nil {
 		return nil, nil, err
 	}
-	for i := range requests {
-		if requests[i].Approvals == nil {
-			requests[i].Approvals = approvals
-		} else {
-			requests[i].Approvals = append(requests[i].Approvals, approvals...)
-		}
-	}
+	shareApprovals(approvals, len(requests), func(position int) *client.Request { return &requests[position] })
 	return requests, results, nil
 }
 
@@ -216,6 +210,7 @@ func readRequest(decoder *jsontext.Decoder, requiredCount int) (request client.R
 			}
 		}
 	}
+	request.Approvals = narrowApprovals(request.Approvals, request.Message)
 	for field, name := range fieldNames[:requiredCount] {
 		if !isPresent[field] {
 			reject("%s is missing", name)

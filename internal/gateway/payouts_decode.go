@@ -44,9 +44,7 @@ func decodePayouts(body io.Reader, secret *config.BlindingSecret, now time.Time)
 		payouts = append(payouts, p)
 		return err
 	})
-	for _, p := range payouts {
-		p.Approvals = approvals
-	}
+	shareApprovals(approvals, len(payouts), func(position int) *client.Request { return &payouts[position].Request })
 	return payouts, err
 }
 

@@ -1,0 +1,41 @@
+package gateway
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/approval"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/assert"
+)
+
+// The SDK can retain a request after its call has released its memory.
+func TestDecodedRequestRetainsOnlyItsPartOfAnApproval(t *testing.T) {
+	const maxRetainedSize = 2 << 10
+	message := assert.RequireValue(decodePayouts(strings.NewReader(wrapPayouts(formatPayout("a"))), &firstSecret, time.Now()))[0].Message
+	leaves := make([][32]byte, 10_000)
+	leaves[7000] = approval.HashMessage(message)
+	whole := approval.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), protocol.Digest{}, time.Now(), assert.RequireValue(approval.NewTree(leaves)))
+	addApproval := func(object string) *strings.Reader {
+		return strings.NewReader(fmt.Sprintf(`{"approvals":[%s],%s`, assert.RequireValue(whole.MarshalJSON()), object[1:]))
+	}
+	batch, _, err := decodeBatch(addApproval(wrapBatch(formatRequest("a", "key-0", message))))
+	assert.RequireNoError(t, err)
+	for route, request := range map[string]client.Request{
+		"sign":       assert.RequireValue(decodeRequest(addApproval(formatRequest("a", "key-0", message)), len(fieldNames))),
+		"sign-batch": batch[0],
+		"payouts":    assert.RequireValue(decodePayouts(addApproval(wrapPayouts(formatPayout("a"))), &firstSecret, time.Now()))[0].Request,
+	} {
+		if len(request.Approvals) != 1 || !request.Approvals[0].CoversMessage(message) {
+			t.Fatalf("%s: the request has %d approvals, expected one that covers its message", route, len(request.Approvals))
+		}
+		assert.RequireNoError(t, request.Approvals[0].Verify(protocol.Digest{}, whole.GetExpiry()))
+		if size := len(assert.RequireValue(request.Approvals[0].MarshalJSON())); size > maxRetainedSize {
+			t.Errorf("%s: the approval has %d bytes of JSON, expected at most %d", route, size, maxRetainedSize)
+		}
+	}
+}
