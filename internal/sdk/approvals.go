@@ -2,11 +2,13 @@ package sdk
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/purlane/custody/internal/approval"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -22,9 +24,22 @@ func (e *Engine) removeUselessApprovals(items []item) {
 	defer cancel()
 	if isActive, err := e.waitForRules(ctx); !isActive && err == nil {
 		for i := range items {
-			items[i].Approvals = nil
+			items[i].Approvals, items[i].hasOmittedApprovals = nil, hasApprovals(items[i])
 		}
 	}
+}
+
+var errOmittedApprovals = errors.New("the approvals were not sent, because the parties activated block version 5 only a moment ago")
+
+// checkOmittedApprovals makes approval_required retryable after removeUselessApprovals. That refusal proves that it read outdated pongs.
+func (i *item) checkOmittedApprovals(result Result) Result {
+	if !i.hasOmittedApprovals {
+		return result
+	}
+	if refusal, isRefusal := errors.AsType[*RefusalError](result.Err); isRefusal && refusal.Cause == wire.Refusal_CAUSE_APPROVAL_REQUIRED {
+		return Result{Err: errOmittedApprovals}
+	}
+	return result
 }
 
 // collectApprovals reports whether the approvals of items fit one envelope with them. Those of a single item always do.

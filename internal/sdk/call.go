@@ -51,6 +51,8 @@ type item struct {
 	position int
 	// load is what admission reserved. A lookup gets its key and message later.
 	load load
+	// hasOmittedApprovals is set by removeUselessApprovals.
+	hasOmittedApprovals bool
 }
 
 // RunCall gets requests ordered in envelopes of kind, and returns their results in
@@ -102,7 +104,7 @@ func (c *call) copyRequests(requests []Request, envelopes [][]int, responseSize 
 		for i, position := range positions {
 			offset := len(messages)
 			messages = append(messages, requests[position].Message...)
-			items[i] = item{requests[position], c, position, requests[position].getLoad()}
+			items[i] = item{Request: requests[position], call: c, position: position, load: requests[position].getLoad()}
 			items[i].Message, items[i].load.responseByteCount = slices.Clip(messages[offset:]), responseSize
 			c.load = c.load.addLoad(items[i].load)
 		}
@@ -172,7 +174,7 @@ func (i *item) deliverResult(result Result) {
 	if c.results == nil {
 		return
 	}
-	c.results[i.position] = result
+	c.results[i.position] = i.checkOmittedApprovals(result)
 	c.openCount--
 	if c.openCount == 0 {
 		close(c.done)
