@@ -108,3 +108,64 @@ A batch that succeeds quickly while another lacks permits now returns more permi
 | **within 0.5 s, 1.25 times** | 2,895, 2,119, 3,135; 1.5–1.7 | 1.7, 1.8 |
 
 The saturated gateway's goodput was 19,000 to 27,000/s with every variant, and its p99 is about 0.3 s higher than before.
+
+## Faults and slow links
+
+Single runs of `BenchmarkFaults` at 12,000/s alternated with `0fcef2c`, the commit before these changes, on eight cores of a busy host. All passed without a miss.
+
+| Scenario | Worst window before, ms | After |
+|---|---|---|
+| `withhold-shares` | 202 | 215 |
+| `sign-late` | 179 | 181 |
+| `pause` | 219, 281, 267 | 298, 281, 289 |
+| `send-bad-shares` | 172 | 237 |
+| the same, with the faster search below | 249, 191 | 237, 187 |
+
+The search for invalid shares took 47 to 63 µs an item, and a job now has about twice as many. It now evaluates each key once, and takes 24 to 44 µs.
+
+On the emulated reference network, with eight cores for everything, two runs at 12,000/s had a p99 of 196 and 191 ms, against 185 and 176 ms with `9c60989`. Lost packets cause slightly more hedges of the larger jobs:
+4.6 to 4.7 nonces, against 4.4 to 4.6. At 30,000/s the p50 was 247 and 265 ms, against 375 and 295. **The first second was slower**, with a p99 of 790 and 1,201 ms against 581 and 466.
+The likely cause is that a grant starts at 2,048 credits, where that release started with 7,200 requests. I did not trace it, and did not repeat the runs near the links' capacity.
+
+## Retries and lookups
+
+At 6,000/s on three cores, single runs took 316 µs for a new payout, 322 for a retry and 327 for a lookup, all of recent entries. A lookup's jobs had only 64 items, and cost the signers 76 µs against 65.
+They now have 128. That change was not measured. Lookups beside payouts cost more, because each kind has its own envelopes, and so its own blocks: 653 µs against 396 at 4,000/s on loopback, with 90% lookups.
+
+## Result
+
+These runs include the [servers' changes](server-cpu-time.md), and alternated with `9c60989`. Unless noted, the round trip is 30 ms at 12,000/s, and goodput is measured on loopback in calls of 20.
+
+| Idle machine with only AVX2 | `9c60989` | Now |
+|---|---|---|
+| goodput on ten cores, 130,000/s offered, 1,000/s | 16.0, 19.2, 18.6 | 29.8, 38.7, 37.0 |
+| the same, 90,000/s offered | 16.2, 18.3, 20.5 | 31.3, 40.6, 36.3 |
+| 12,000/s on 32 cores: µs; p99, ms | 707, 701, 647; 161, 147, 141 | 434, 436, 433; 161, 159, 158 |
+| the same with a gap of 31 ms | | 444, 437, 465; 156, 155, 162 |
+| the same on loopback | 712, 714, 565; 131, 69, 59 | 373, 404, 409; 76, 77, 86 |
+| 100,000/s from idle for 4 s on 32 cores: misses | 259,380; 167,040; 146,520 | 0; 0; 0 |
+
+| Eight cores with AVX-512, on a busy host | `9c60989` | Now |
+|---|---|---|
+| goodput, 110,000/s offered, 1,000/s | 52.5, 43.9, 50.4 | 67.9, 64.6, 58.7 |
+| `ed25519.Verify` in those runs, µs | 43, 58, 44 | 57, 59, 57 |
+| goodput with UUIDs, one run | 40.3 | 56.4 |
+| 12,000/s with `GOMAXPROCS=32`: µs; p99, ms | 285, 307, 321; 144, 336, 147 | 224, 246, 235; 156, 386, 167 |
+
+So the goal for AVX2 is met. With AVX-512 both the goodput and the CPU time miss their goals. The p99 rose by 12 ms at 30 ms, and by 8 ms on loopback, as medians.
+
+## What remains at 12,000/s
+
+This is one profile of 274 µs with AVX-512, at 27 blocks a second. The floors are estimates, and [the servers' page](server-cpu-time.md) has the costs for each payout.
+
+| Work | µs | Floor | What separates them |
+|---|--:|--:|---|
+| the replicas' scheduler and monitor thread | 34 | 8 | Each message wakes a second thread, which finds no work. |
+| the replicas' socket reads and writes | 30 | 12 | A replica sends five rounds of messages for each block. One is a keepalive, which the longer gap has made necessary. |
+| fsyncs | 13 | 7 | four for each block |
+| the SDK's and the generator's scheduler | 13 | 3 | Each single call has a goroutine. |
+| the SDK's work for each call | 8 | 2 | a timer, a channel and a copy of the request |
+| the generator | 11 | | unchanged on purpose |
+
+Fewer keepalives would save about 10 µs. The leader timeout and the estimate of response times both rest on their interval, so it stays. A gap of 31 ms needs fewer of them and more blocks, and cost 2% more.
+In the gateway, `net/http` and its system calls take about 60 of the 158 µs of a single call. A batch takes 39 µs a payout, of which 7 are HTTP and JSON. I changed neither.
