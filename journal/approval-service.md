@@ -43,3 +43,20 @@ The service merges its own calls to the endpoint with the same code.
 `BenchmarkService` in `test/approvers` sends 12,000 single calls a second for 20 s through real processes, with 30 ms between the parties and TLS to the service. In the case `Unneeded` the keys have the same approvers, and every payout is within the owner's limit.
 
 A first attempt on 8 to 11 cores of a machine that other work saturated proved nothing. The p99 of `Unneeded` was 194, 1,879 and 178 ms. That of `Allowlist` was 247 ms once, and two runs had 7,214 and 63,822 misses.
+
+Then on an otherwise idle machine with 32 cores (AMD EPYC, AVX2), at `a6b021b`, in three alternating rounds. No run had a miss. In the third round, except for `Unneeded`, the host withheld 34 s of CPU time, against at most 4 s in the others.
+CPU time is in µs for each payout, and that of the parties is the sum of all 14 processes. The histogram's steps are about 1.7 ms.
+
+| Case | p50, ms | p99, ms | parties | gateway | service | payouts in an approval |
+|---|---|---|---|---|---|---|
+| `Unneeded` | 139.9, 137.2, 137.2 | 167.4, 159.3, 159.3 | 317, 287, 287 | 239, 235, 235 | 0 | |
+| `Allowlist` | 142.8, 142.8, 144.2 | 165.7, 165.7, 167.4 | 307, 307, 321 | 262, 266, 282 | 40, 40, 42 | 28 |
+| `Endpoint` | 145.6, 144.2, 147.1 | 169.1, 165.7, 172.5 | 311, 298, 329 | 274, 260, 291 | 58, 54, 62 | 28 |
+| `Allowlist` with a `batchGap` of 4 ms | 142.8, 142.8, 148.6 | 169.1, 165.7, 177.7 | 310, 304, 340 | 263, 255, 287 | 29, 28, 32 | 52 |
+| `SecondRound`, one run | 259.4 | 292.2 | 499 | 338 | 16 | 153 |
+
+- By the medians, the allowlist adds 6.4 ms to the p99 and 7% to the parties' CPU time. The endpoint adds 9.8 ms and 8%. Both meet the goal, the endpoint barely.
+- The third round alone misses it: 12% for the allowlist, and 13 ms and 14% for the endpoint. The baseline's own runs differ by 8 ms and 10%, so these runs cannot show a margin.
+- The service and the endpoint were on the gateway's machine, and the endpoint answered at once. Their real round trips and the endpoint's work add to the latency.
+- Asking first saves 126 ms of the p99, and 39% of the parties' CPU time, against a failed first round.
+- The guess was that halving the signatures would lower the parties' CPU time. With a gap of 4 ms it did not measurably, and only the service saved some. So the gap stays at 2 ms.
