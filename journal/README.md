@@ -124,6 +124,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Larger envelopes and jobs, and less wasted signing](client-batch-sizes.md)
 - [The applying stage, and the cost of a block](block-cost.md)
 - [The servers' CPU time for each payout](server-cpu-time.md)
+- [The latency and cost of lookups](lookup-cost.md)
 - [Capacity on one machine](capacity.md)
 - [The whole service on real networks](real-networks.md)
 - [Measuring CometBFT and Tessera](peers.md)
@@ -146,6 +147,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Model review of the spool's records, the submitter's penalty and the gateway's refusals](review-last-changes.md)
 - [Model review of the gateway's admission, the faster start and the deleted mechanisms](review-admission-and-restart.md)
 - [Model review of signing](review-signing.md)
+- [Model review of pooled buffers, the strict frame decoder and larger jobs](review-frames-and-jobs.md)
 - [Model review of the rebuilt signing path](review-compact-signing.md)
 - [Model review of the vector arithmetic](review-arithmetic.md)
 - [Model review of the AVX2 arithmetic](review-avx2-arithmetic.md)

@@ -65,7 +65,7 @@ Their p50 was 10 to 13 ms higher. Six cores were busy, so the p99 says little: 1
 
 **A retry and a lookup still cost more than a new payout.** At that rate new payouts took 195 to 227 µs, 90% retries 215 to 229 µs, and 90% lookups 260 to 325 µs. The fourth version's lookups took 341 and 367 µs.
 A retry reads the index's pages and needs a proof of scattered entries, and a lookup is ordered twice. The lookups' p99 was 520 to 1,044 ms against the fourth version's 215 and 301 ms. In the one series that was examined,
-the difference was in the first two seconds, and its cause was not traced. A lookup of a block that is not cached decodes its whole envelope, which takes 1.1 ms for 2,048 payouts.
+the difference was in the first two seconds. [Its cause was admission](lookup-cost.md), and it is fixed.
 
 `BenchmarkChain` on eight cores takes 1.08 to 1.28 million requests a second, against 0.82 to 1.16 million. It is no longer slower than the fourth version's.
 
