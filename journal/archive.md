@@ -14,7 +14,7 @@ The design had the reach as an argument of one raw read. That would have left ea
 
 - **The digests of a fetch are read before it takes a permit.** Otherwise 16 fetches of chunks could each wait for a permit for their parent.
 - **A public request runs locally first,** and is repeated without its worker slot if it needs the archive. With the slot, four requests to a hanging bucket would stop every monitor.
-- **A peer's requests are answered in order,** so one that waits for the bucket delays the rest. It waits 200 ms, or 1 s for a bulk request, and after a timeout none waits for 5 s. The read continues, and answers the peer's next attempt.
+- **A peer's requests are answered in order,** so one that waits for the bucket delays the rest. Timeouts of 200 ms and 1 s [did not bound the sum](bugs/archive-reads-delay-store-lane.md), so the server now answers "pending" and reads in the background.
 
 ## The copy of the index is a list of IDs
 

@@ -13,7 +13,7 @@ A model that had written none of [the archive](archive.md) read its deletion pat
 | [`store check` read approvals from an unverified envelope](bugs/archive-false-approvals.md) | 2 | fixed |
 | [A restored backup and an unmounted archive logged false damage](bugs/archive-false-damage.md) | 2 | fixed |
 | [Nothing freed a full disk](bugs/storage-archive-full-disk.md) | 2 | fixed |
-| [Reads from a slow archive delay a peer's later requests](bugs/archive-reads-delay-store-lane.md) | 2 | open |
+| [Reads from a slow archive delay a peer's later requests](bugs/archive-reads-delay-store-lane.md) | 2 | fixed |
 
 Both losses have one cause: the read-back proved that the bytes could be read, and not that they would outlive the deletion.
 

@@ -22,7 +22,7 @@ const (
 )
 
 // StoreRequest is sent on the store lane. The server answers each request with
-// one StoreResponse, in order. An empty response says that it lacks the data.
+// one StoreResponse, in order. An empty response says that it lacks the data, unless is_pending is set.
 type StoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
@@ -416,7 +416,7 @@ type RecordRange struct {
 	Table uint32                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
 	First uint64                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
 	Count uint64                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
-	// The server answers from its disk, and does not wait for its archive.
+	// The server answers from its disk, and does not read its archive.
 	LocalOnly bool `protobuf:"varint,4,opt,name=local_only,json=localOnly,proto3" json:"local_only,omitempty"`
 	// For the table of snapshot pages, the digest of the one page.
 	Digest []byte `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
@@ -572,7 +572,9 @@ type StoreResponse struct {
 	ArchivedHeight   uint64       `protobuf:"varint,8,opt,name=archived_height,json=archivedHeight,proto3" json:"archived_height,omitempty"`
 	MatchAnswer      *MatchAnswer `protobuf:"bytes,9,opt,name=match_answer,json=matchAnswer,proto3" json:"match_answer,omitempty"`
 	// With the snapshots: the server's request ID index does not cover its whole log yet.
-	IsJoiner      bool `protobuf:"varint,10,opt,name=is_joiner,json=isJoiner,proto3" json:"is_joiner,omitempty"`
+	IsJoiner bool `protobuf:"varint,10,opt,name=is_joiner,json=isJoiner,proto3" json:"is_joiner,omitempty"`
+	// Instead of records: the server must read them from its archive, and the requester repeats the request.
+	IsPending     bool `protobuf:"varint,11,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -673,6 +675,13 @@ func (x *StoreResponse) GetMatchAnswer() *MatchAnswer {
 func (x *StoreResponse) GetIsJoiner() bool {
 	if x != nil {
 		return x.IsJoiner
+	}
+	return false
+}
+
+func (x *StoreResponse) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
 	}
 	return false
 }
@@ -841,7 +850,7 @@ const file_store_proto_rawDesc = "" +
 	"\fOpeningQuery\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\"\x84\x03\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"\xa3\x03\n" +
 	"\rStoreResponse\x127\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x19.custody.v1.SnapshotOfferR\tsnapshots\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x14\n" +
@@ -853,7 +862,9 @@ const file_store_proto_rawDesc = "" +
 	"\x0farchived_height\x18\b \x01(\x04R\x0earchivedHeight\x12:\n" +
 	"\fmatch_answer\x18\t \x01(\v2\x17.custody.v1.MatchAnswerR\vmatchAnswer\x12\x1b\n" +
 	"\tis_joiner\x18\n" +
-	" \x01(\bR\bisJoiner\"@\n" +
+	" \x01(\bR\bisJoiner\x12\x1d\n" +
+	"\n" +
+	"is_pending\x18\v \x01(\bR\tisPending\"@\n" +
 	"\x06Header\x12\x14\n" +
 	"\x05block\x18\x01 \x01(\fR\x05block\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\"{\n" +

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/storage/bucket"
 )
 
@@ -96,8 +97,9 @@ type archiveSource struct {
 	isUnreachable atomic.Bool
 	// suspects are the objects in which a read has failed.
 	suspects chan objectID
-	exports  archiveExports
-	memory   *semaphore.Weighted
+	// exports is indexed by the requesting party. The pending members share index 0.
+	exports [protocol.PartyCount + 1]archiveExports
+	memory  *semaphore.Weighted
 }
 
 func newArchiveSource(shared *environment, options ArchiveOptions) *archiveSource {

@@ -25,7 +25,7 @@ type exportingPeers struct {
 }
 
 func (p exportingPeers) FetchRecords(_ context.Context, requested RecordRange, verify func([][]byte) error) ([][]byte, error) {
-	records := p.source.ExportRecords(requested, 4<<20)
+	records := exportAllRecords(p.source, requested, 4<<20)
 	if len(records) == 0 {
 		return nil, errors.New("no party has the data")
 	}

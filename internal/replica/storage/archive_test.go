@@ -479,7 +479,7 @@ func TestLostIndexAndKeptChunksAreRestoredFromArchive(t *testing.T) {
 func TestPeerFetchesFromArchive(t *testing.T) {
 	t.Parallel()
 	source := newAgedStore(t, getAgedChain())
-	if records := source.ExportRecords(RecordRange{Table: TableChunks, First: 9, Count: 1, IsLocalOnly: true}, 1); records != nil {
+	if records := exportAllRecords(source.Store, RecordRange{Table: TableChunks, First: 9, Count: 1, IsLocalOnly: true}, 1); records != nil {
 		t.Errorf("a request with IsLocalOnly got %d deleted chunks", len(records))
 	}
 	directory := t.TempDir()
@@ -496,9 +496,9 @@ func TestHangingBucketDelaysOnlyItsOwnReaders(t *testing.T) {
 	s.reopen(nil)
 	hangingCount := s.bucket.callCount.Load() + int64(cap(s.permits[ReachArchive])+cap(s.permits[ReachPublic]))
 	// A peer's request ends although its read does not.
-	for first := range uint64(2 * cachedExportCount) {
-		if records := s.ExportRecords(RecordRange{Table: TableChunks, First: 20 + first, Count: 1}, 1); records != nil {
-			t.Fatalf("the hanging bucket has supplied chunk %d", 20+first)
+	for first := range uint64(2 * maxExportWeight) {
+		if records, isPending := s.ExportArchivedRecords(1, RecordRange{Table: TableChunks, First: 20 + first, Count: 1}, 1); records != nil || !isPending {
+			t.Fatalf("chunk %d has %d records and isPending %t, expected a pending response", 20+first, len(records), isPending)
 		}
 	}
 	ctx, cancel := context.WithCancel(t.Context())
@@ -542,12 +542,17 @@ func TestSlowArchiveAnswersNextRequestOfPeer(t *testing.T) {
 		<-release
 		return [][]byte{{9}, {8}, {7}}
 	}
-	if records := exports.exportRecords(requested, fetch); records != nil {
+	if records, _ := exports.exportRecords(requested, 1, fetch); records != nil {
 		t.Fatalf("the records are %v before the read has ended", records)
 	}
 	close(release)
-	<-exports.reads[0].done
-	if records := exports.exportRecords(RecordRange{Table: TableBlocks, First: 8, Count: 1}, nil); len(records) != 1 || records[0][0] != 8 {
+	waitUntil(t, func() error {
+		if _, isPending := exports.exportRecords(requested, 1, nil); isPending {
+			return errors.New("the read is pending")
+		}
+		return nil
+	})
+	if records, _ := exports.exportRecords(RecordRange{Table: TableBlocks, First: 8, Count: 1}, 3, nil); len(records) != 1 || records[0][0] != 8 {
 		t.Errorf("the records are %v, expected block 8", records)
 	}
 }

@@ -156,7 +156,7 @@ func (l locator) selectBytes(envelope []byte) ([]byte, error) {
 	return envelope[l.offset:end:end], nil
 }
 
-// ExportRecords returns a prefix of requested for a peer. It ends with the record
+// ExportRecords returns a prefix of requested for a peer, from the local files. It ends with the record
 // that reaches byteLimit, or before one that is unavailable or damaged.
 func (s *Store) ExportRecords(requested RecordRange, byteLimit int) (records [][]byte) {
 	switch {
@@ -173,19 +173,7 @@ func (s *Store) ExportRecords(requested RecordRange, byteLimit int) (records [][
 	default:
 		records, _ = s.ReadRange(requested, byteLimit)
 	}
-	if len(records) > 0 || requested.IsLocalOnly || s.archive == nil || !s.archive.mayHaveRecord(requested) {
-		return records
-	}
-	return limitRecords(s.archive.exports.exportRecords(requested, func() (records [][]byte) {
-		reader := s.newLogReader(s.ctx, ReachArchive)
-		if requested.Table != TableBlocks {
-			records, _ = reader.ReadRange(requested, archiveReadBytes)
-			return records
-		}
-		// Like a local block, these have only passed their checksums. The peer has the child that authenticates them.
-		records, _ = reader.fetchRange(requested, func([][]byte) error { return nil })
-		return records
-	}), byteLimit)
+	return records
 }
 
 // collectRecords calls read with each offset below count, until it fails or the records

@@ -39,7 +39,7 @@ func newTestPeers(t testing.TB, source *Store) *testPeers {
 }
 
 func (p *testPeers) FetchRecords(_ context.Context, requested RecordRange, verify func([][]byte) error) ([][]byte, error) {
-	records, sequence := p.source.ExportRecords(requested, 20<<10), p.responseBudget.Add(-1)
+	records, sequence := exportAllRecords(p.source, requested, 20<<10), p.responseBudget.Add(-1)
 	if len(records) == 0 || sequence < 0 || requested.Table == TableBlocks && p.withholdsBlocks.Load() {
 		return nil, errors.New("no party has the data")
 	}

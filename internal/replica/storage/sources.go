@@ -50,7 +50,7 @@ type reachRule struct {
 }
 
 var reachRules = [reachCount]reachRule{
-	ReachArchive:    {usesArchive: true, permitCount: 8},
+	ReachArchive:    {usesArchive: true, permitCount: 16, waitsForPermit: true},
 	ReachHolders:    {usesPeers: true, permitCount: 64, waitsForPermit: true},
 	ReachOwnArchive: {usesArchive: true, permitCount: 64, waitsForPermit: true},
 	ReachIntake:     {usesArchive: true, usesPeers: true, permitCount: 64, waitsForPermit: true, peerDelay: 200 * time.Millisecond},

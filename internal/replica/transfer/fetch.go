@@ -52,6 +52,10 @@ type fetch struct {
 	// answered are the peers that have responded without success.
 	answered   protocol.PartySet
 	lastSentAt time.Time
+	// acceptsPending is true if a peer may answer the request from its archive.
+	acceptsPending bool
+	// polls is indexed by party. A peer whose response was pending stays in waiting, so it is hedged like a slow one.
+	polls [protocol.PartyCount + 1]poll
 }
 
 // fetchVerified sends request to the peerCount best peers, and returns once verify
@@ -62,27 +66,36 @@ func (s *Service) fetchVerified(ctx context.Context, request *wire.StoreRequest,
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	f := fetch{service: s, frame: transport.Marshal(request), replies: make(chan reply, protocol.PartyCount)}
+	f.acceptsPending = request.GetRecords() != nil && !request.GetRecords().GetLocalOnly()
+	defer f.stopPolls()
 	s.probeIdlePeers()
 	timer := time.NewTimer(maxSilence)
 	defer timer.Stop()
 	for {
+		pollDelay := f.sendDuePolls()
 		delay, connected := f.sendDueRequests(peerCount)
 		if f.waiting == 0 && f.answered.Count() >= protocol.Quorum-1 {
 			return ErrUnavailable
 		}
-		timer.Reset(delay)
+		timer.Reset(min(delay, pollDelay))
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-connected:
 		case <-timer.C:
 		case received := <-f.replies:
+			if f.acceptsPending && received.response.GetIsPending() {
+				f.schedulePoll(received.party)
+				continue
+			}
 			f.waiting = f.waiting.Without(received.party)
+			f.stopPoll(received.party)
 			if received.response == nil {
 				f.asked = f.asked.Without(received.party) // It is asked again once it has reconnected.
 				continue
 			}
 			if s.acceptResponse(received, verify) {
+				f.recordOvertakenPolls(received.party)
 				return nil
 			}
 			f.answered = f.answered.With(received.party)
@@ -109,12 +122,12 @@ func (f *fetch) sendDueRequests(peerCount int) (time.Duration, <-chan struct{}) 
 	defer s.mutex.Unlock()
 	now := time.Now()
 	// The peers that lacked the data may have it by now, while the others stay silent or away.
-	if f.asked != 0 && now.Sub(f.lastSentAt) >= maxSilence && s.selectPeer(now, f.asked) == 0 {
+	if f.asked != 0 && now.Sub(f.lastSentAt) >= maxSilence && f.selectPeer(now) == 0 {
 		f.asked, f.lastSentAt = f.waiting, now
 		peerCount = f.waiting.Count() + 1
 	}
 	for {
-		party := s.selectPeer(now, f.asked)
+		party := f.selectPeer(now)
 		if party == 0 {
 			return maxSilence, s.connected
 		}
@@ -129,7 +142,7 @@ func (f *fetch) sendDueRequests(peerCount int) (time.Duration, <-chan struct{}) 
 		}
 		next.sendRequest(now, f.frame, f.replies)
 		f.asked, f.waiting = f.asked.With(party), f.waiting.With(party)
-		f.lastSentAt = now
+		f.lastSentAt, f.polls[party].askedAt = now, now
 	}
 }
 
@@ -178,17 +191,22 @@ func (s *Service) getSilenceTimeout(now time.Time) time.Duration {
 	return timeout
 }
 
-// selectPeer returns the usable peer with the lowest cost that is not in asked, or 0.
+// selectPeer returns the usable peer with the lowest cost that is not in f.asked, or 0.
 // The silent ones come last.
-func (s *Service) selectPeer(now time.Time, asked protocol.PartySet) (best protocol.PartyID) {
+func (f *fetch) selectPeer(now time.Time) (best protocol.PartyID) {
+	s := f.service
 	silenceTimeout := s.getSilenceTimeout(now)
 	var bestCost time.Duration
-	for _, party := range (protocol.AllParties &^ asked).ListMembers() {
+	for _, party := range (protocol.AllParties &^ f.asked).ListMembers() {
 		candidate := &s.peers[party]
 		if !candidate.isUsable() {
 			continue
 		}
-		cost := time.Duration(len(candidate.open)+1) * candidate.estimateLatency(now)
+		requestCount := len(candidate.open) + 1
+		if f.acceptsPending {
+			requestCount += candidate.pendingCount
+		}
+		cost := time.Duration(requestCount) * candidate.estimateLatency(now)
 		if candidate.getSilence(now) >= silenceTimeout {
 			cost += maxOpenRequests * maxSilence
 		}

@@ -33,6 +33,8 @@ type peer struct {
 	conn *transport.Conn
 	// open holds the unanswered requests, oldest first, which is the order of the responses.
 	open []openRequest
+	// pendingCount is the number of fetches that poll this peer for the result of an archive read.
+	pendingCount int
 	// latency is the estimated time of a response, as of measuredAt.
 	latency    time.Duration
 	measuredAt time.Time

@@ -33,6 +33,7 @@ type Store interface {
 	ReadHeader(height uint64) (protocol.FinalizedBlock, error)
 	ReadFrames(height uint64) (protocol.FinalizedBlock, [][]byte, error)
 	ExportRecords(requested storage.RecordRange, byteLimit int) [][]byte
+	ExportArchivedRecords(requester protocol.PartyID, requested storage.RecordRange, byteLimit int) (records [][]byte, isPending bool)
 	ListSnapshots() []storage.SnapshotInfo
 	ReadSnapshot(height uint64) ([]byte, error)
 	GetAbsence() storage.Absence
@@ -50,6 +51,8 @@ type requester struct {
 // the store handles them itself and the requester has other sources.
 type session struct {
 	store Store
+	// party is the requester, or 0 for a pending member.
+	party protocol.PartyID
 	// matchSource is nil for a requester that is no member. ctx ends with the connection.
 	matchSource MatchSource
 	ctx         context.Context
@@ -76,7 +79,7 @@ func (s *Service) ServeMember(conn *transport.Conn, party protocol.PartyID, stor
 	owner.serving.Lock()
 	defer owner.serving.Unlock()
 	conn.SetLimits(transport.Limits{MaxFrameSize: maxRequestBytes})
-	current := &session{matchSource: matchSource, ctx: conn.Context(), store: store}
+	current := &session{matchSource: matchSource, ctx: conn.Context(), store: store, party: party}
 	for {
 		var request wire.StoreRequest
 		if s.Budget.WaitForTurn(conn.Context(), party) != nil || conn.Receive(&request) != nil {
@@ -122,6 +125,9 @@ func (s *session) buildResponse(request *wire.StoreRequest, byteLimit int) *wire
 			byteLimit = min(byteLimit, requestedLimit)
 		}
 		records := s.store.ExportRecords(requested, byteLimit)
+		if len(records) == 0 {
+			records, response.IsPending = s.store.ExportArchivedRecords(s.party, requested, byteLimit)
+		}
 		if requested.Table == storage.TableBlocks {
 			response.Frames = records[:min(len(records), maxFramesPerResponse)]
 		} else {
