@@ -29,7 +29,7 @@ opposite: a slower test runs its load for longer, and a returning party then has
 
 Two cores give 1,200 CPU-seconds. With an empty build cache, the demo compiles for 140 of them. `go test` then needs 200 before any test runs: 103 to
 compile, 53 to link and 37 for `go vet`. The release's settings would compile everything again, for 136. Without them each cluster's start costs
-2 more, because the gateway asks every signer for 8,000 nonces. So the default suite uses the plain build, and the full suite the release's.
+2 more, because the gateway asks every signer for 8,000 nonces. So the default suite first used the plain build, and the full suite the release's.
 
 | Test, alone on two cores with the release's build | CPU-seconds |
 |---|---|
@@ -58,6 +58,35 @@ Beside other packages and on a busy disk, the two gained only 8 s.
 
 A `-run` pattern selects the full suite. Otherwise a documented command for one scenario, and the history checker's mutation tests, would pass
 without running anything.
+
+## The goal of five minutes
+
+The goal then became five minutes, without weakening a test. **It is missed.** Both runs below passed, on two cores of a busy machine, with a mostly warm build cache.
+Each is a single run. Experiments took about 40 CPU-seconds from the cores of the first, and unchanged packages were about 10% slower in the second.
+
+| `go test -count=1 ./...` | Total | Until the first cluster test | Cluster tests | CPU-seconds |
+|---|---|---|---|---|
+| before | 10:36 | 4:36 | 6:00 | 1,016 |
+| after | 9:01 | 4:23 | 4:38 | 918 |
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| The default suite's clusters use the vector build, as the README's demo does | three tests of `test/e2e`, alone | 13.0 s, 25.0 s of CPU | 9.5 s, 17.9 s of CPU |
+| `logtest` runs its ceremonies once for each process, and the tests that wait for timeouts overlap | `logclient` | 43 s | 22 s |
+| The same, and no `fsync` outside the full suite | `monitor` and `audit` | 60 and 18 s | 19 and 8 s |
+| Shared ceremonies, and no `fsync` outside the full suite | `bank` | 27 s | 20 s |
+| No `fsync`; not kept | `state` | 23 s | 27 s |
+
+No test or seed left the default suite. Two things moved: the `fsync` calls of those three packages to the full suite, and the scalar clusters to `.ci/run`,
+which passes a scalar binary to the default suite. The vector build gains nothing without AVX-512. It reuses the demo's build cache; without the demo,
+it compiles every package again, which was not timed here.
+
+The first guess was that key generation makes the verifiers' tests slow. A profile of 14 tests of `monitor` had 2 s of CPU in 13 s: they wait. Three tests of
+`logclient` with a timeout of 300 ms still run alone, because a burst of work beside them could change the error that they expect.
+
+Five minutes on two cores are 600 CPU-seconds, and the cores are now 85% busy, so less waiting cannot close the gap. A third of the CPU time is in the kernel.
+In `storage` that is opening and creating files above all, and no single test dominates. About 50 tests start a cluster for 5 CPU-seconds each. What remains is to let tests
+share a cluster, for which they need distinct keys, submitters and request IDs, or to leave most of them to the full suite.
 
 ## Failures and their causes
 

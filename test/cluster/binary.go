@@ -91,10 +91,12 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 func buildProgram(sourceDirectory, packagePath, outputPath string) error {
 	build := exec.Command("go", "build", omitDebugInfoFlag, "-o", outputPath, packagePath)
 	build.Dir = sourceDirectory
-	// The settings of scripts/release compile every package again, which takes two cores a minute.
+	// The README's demo has this setting and fills the build cache. The other settings of
+	// scripts/release compile every package again, which takes two cores a minute.
+	build.Env = append(build.Environ(), "GOEXPERIMENT=simd")
 	if suite.IsFull() {
 		build.Args = slices.Insert(build.Args, 2, "-trimpath")
-		build.Env = append(build.Environ(), "GOEXPERIMENT=simd", "CGO_ENABLED=0")
+		build.Env = append(build.Env, "CGO_ENABLED=0")
 	}
 	if output, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("build %s in %s: %w\n%s", packagePath, sourceDirectory, err, output)

@@ -190,6 +190,7 @@ func TestOldCheckpointFailsAuditUnlessAPartyHasARecentOne(t *testing.T) {
 }
 
 func TestForkOfSlowPartyFailsAudit(t *testing.T) {
+	t.Parallel()
 	cluster := logtest.NewCluster(t)
 	cluster.Serve(protocol.AllParties, cluster.NewLog().ExtendTo(300, "a").Publish())
 	// A poll waits a fifth of the timeout after the quorum.
@@ -329,6 +330,7 @@ func BenchmarkUniqueness(b *testing.B) {
 }
 
 func TestEpochOfLogMustBeProven(t *testing.T) {
+	t.Parallel()
 	cluster := logtest.NewCluster(t)
 	log, parties := cluster.NewLog(), cluster.Genesis.Parties
 	parties[6].Address = "moved.example:1"

@@ -18,6 +18,7 @@ import (
 )
 
 func TestLatestPolicyNeedsAnswersOfFiveParties(t *testing.T) {
+	t.Parallel()
 	cluster := logtest.NewCluster(t)
 	log := cluster.NewLog()
 	_, addProof := log.ReplaceCosigner(1)
@@ -54,6 +55,7 @@ func TestLatestPolicyNeedsAnswersOfFiveParties(t *testing.T) {
 }
 
 func TestProxyThatHidesEpochProofsConfirmsNothing(t *testing.T) {
+	t.Parallel()
 	cluster := logtest.NewCluster(t)
 	log := cluster.NewLog()
 	_, addProof := log.ReplaceCosigner(1)
@@ -69,6 +71,7 @@ func TestProxyThatHidesEpochProofsConfirmsNothing(t *testing.T) {
 }
 
 func TestRateLimitedEpochURLDoesNotDelayTheOthers(t *testing.T) {
+	t.Parallel()
 	cluster := logtest.NewCluster(t)
 	_, addProof := cluster.NewLog().ReplaceCosigner(1)
 	limited, current := httptest.NewServer(logtest.NewStatusHandler(http.StatusTooManyRequests)), httptest.NewServer(addProof(http.NotFoundHandler()))
@@ -113,6 +116,7 @@ func (p *pausedTransport) RoundTrip(request *http.Request) (*http.Response, erro
 }
 
 func TestPausedPartyGetsAShortTimeoutInLaterEpochs(t *testing.T) {
+	t.Parallel()
 	const timeout = 5 * time.Second
 	cluster := logtest.NewCluster(t)
 	serveEpochs(cluster, 4)
@@ -132,6 +136,7 @@ func TestPausedPartyGetsAShortTimeoutInLaterEpochs(t *testing.T) {
 
 // The URL is silent about epoch 1, and is then the only one with the proof of epoch 2, which it serves slowly.
 func TestShortTimeoutHidesNoEpoch(t *testing.T) {
+	t.Parallel()
 	const timeout = 4 * time.Second
 	cluster := logtest.NewCluster(t)
 	current := serveEpochs(cluster, 2)

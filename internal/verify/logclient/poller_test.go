@@ -17,6 +17,7 @@ import (
 )
 
 func TestPausedPartyHasOneOpenRequestAndReturns(t *testing.T) {
+	t.Parallel()
 	cluster := logtest.NewCluster(t)
 	view := cluster.NewLog().Publish()
 	cluster.Serve(protocol.AllParties, view)
@@ -86,6 +87,7 @@ func TestEarlyHedgeKeepsPartyPreferred(t *testing.T) {
 }
 
 func TestFailedRequestOfEarlierPollIsRepeated(t *testing.T) {
+	t.Parallel()
 	cluster := logtest.NewCluster(t)
 	view := cluster.NewLog().Publish()
 	cluster.Serve(protocol.AllParties, view)

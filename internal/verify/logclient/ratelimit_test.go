@@ -15,6 +15,7 @@ import (
 )
 
 func TestObeysRetryAfterAboveRequestTimeout(t *testing.T) {
+	t.Parallel()
 	cluster := logtest.NewCluster(t)
 	view := cluster.NewLog().Publish()
 	for _, party := range protocol.AllParties.ListMembers() {
@@ -35,6 +36,7 @@ func TestObeysRetryAfterAboveRequestTimeout(t *testing.T) {
 }
 
 func TestRefusalOfChainDoesNotDelayCheckpoint(t *testing.T) {
+	t.Parallel()
 	cluster := logtest.NewCluster(t)
 	view := cluster.NewLog().Publish()
 	cluster.Serve(protocol.AllParties, logtest.RoutePrefix("/chain/", http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {

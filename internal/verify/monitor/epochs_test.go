@@ -129,6 +129,7 @@ func removeChallenge(handler http.Handler) http.Handler {
 }
 
 func TestMonitorNoticesEpochBehindProxyThatHidesItsProof(t *testing.T) {
+	t.Parallel()
 	for _, hiddenPrefixes := range []string{"/epochs/", "/epochs/ /size/", "/epochs/ /size/ /proposals/"} {
 		t.Run(hiddenPrefixes, func(t *testing.T) {
 			t.Parallel()

@@ -69,6 +69,7 @@ func TestForkNamesItsCosignersAtAnySize(t *testing.T) {
 }
 
 func TestLargerForkIsProvenWhenLogReachesItsSize(t *testing.T) {
+	t.Parallel()
 	cluster := logtest.NewCluster(t)
 	for name, fork := range map[string]http.Handler{
 		"withheld proofs": logtest.RoutePrefix("/proof/", http.NotFoundHandler(), cluster.NewLog().ExtendTo(400, "b").PublishAs(faultyPair, time.Now())),
@@ -93,6 +94,7 @@ func TestLargerForkIsProvenWhenLogReachesItsSize(t *testing.T) {
 }
 
 func TestByzantinePartiesCannotBlameHonestParty(t *testing.T) {
+	t.Parallel()
 	cluster := logtest.NewCluster(t)
 	log, victim := cluster.NewLog(), protocol.NewPartySet(1)
 	current := log.ExtendTo(300, "a").Publish()
@@ -145,6 +147,7 @@ func TestForkBeyondFaultModelNamesOnlyEquivocators(t *testing.T) {
 }
 
 func TestUnconfirmedCheckpointsAreBounded(t *testing.T) {
+	t.Parallel()
 	cluster := logtest.NewCluster(t)
 	view := cluster.NewLog().Publish()
 	cluster.Serve(protocol.AllParties, view)

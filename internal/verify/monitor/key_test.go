@@ -88,6 +88,7 @@ func TestListsEachEntryOfKeyOnceWithoutTiles(t *testing.T) {
 }
 
 func TestByzantinePartiesCannotHideOrForgeEntry(t *testing.T) {
+	t.Parallel()
 	f := newKeyFixture(t)
 	stale := f.log.Publish()
 	f.log.AddRequest("key-1", "fourth")

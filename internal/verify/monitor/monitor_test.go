@@ -185,6 +185,7 @@ func TestRollbackOfAllPartiesIsNotAccepted(t *testing.T) {
 }
 
 func TestLargerCheckpointWithoutProofIsNotAccepted(t *testing.T) {
+	t.Parallel()
 	cluster := logtest.NewCluster(t)
 	older := cluster.NewLog().ExtendTo(100, "a").Publish()
 	otherHistory := cluster.NewLog().ExtendTo(200, "b").Publish()

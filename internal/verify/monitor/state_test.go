@@ -61,6 +61,7 @@ func TestEveryFlippedBitInStateStopsMonitor(t *testing.T) {
 }
 
 func TestUserMayDeleteUnconfirmedCheckpointFromState(t *testing.T) {
+	t.Parallel()
 	f, config := createState(t)
 	path := filepath.Join(config.StateDirectory, stateFileName)
 	var fields map[string]json.RawMessage
@@ -205,6 +206,7 @@ func TestReleasedStateIsComparedWithRowsAddedLater(t *testing.T) {
 }
 
 func TestRecheckEndsAtItsLimitUnlessARowLacksItsReceipt(t *testing.T) {
+	t.Parallel()
 	f := newKeyFixture(t)
 	f.addPages(1)
 	f.key.ExpectedFile = f.setUpFiles(t)
@@ -238,6 +240,7 @@ func TestRecheckEndsAtItsLimitUnlessARowLacksItsReceipt(t *testing.T) {
 }
 
 func TestMissingCheckpointBesideKeysStopsMonitor(t *testing.T) {
+	t.Parallel()
 	_, config := createState(t)
 	assert.RequireNoError(t, os.Remove(filepath.Join(config.StateDirectory, stateFileName)))
 	for _, config.Keys = range []*KeyConfig{nil, config.Keys} {

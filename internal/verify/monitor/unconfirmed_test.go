@@ -19,6 +19,7 @@ import (
 var lastParty = protocol.NewPartySet(7)
 
 func TestForkThatMissesItsPassIsCompared(t *testing.T) {
+	t.Parallel()
 	f := newKeyFixture(t)
 	view := f.log.Publish()
 	for _, size := range []uint64{view.Size - 1, view.Size + 1} {
@@ -51,6 +52,7 @@ func TestForkThatMissesItsPassIsCompared(t *testing.T) {
 }
 
 func TestForkWithQuorumIsKeptUntilLogReachesItsSize(t *testing.T) {
+	t.Parallel()
 	cluster := logtest.NewCluster(t)
 	log, config := cluster.NewLog(), Config{StateDirectory: t.TempDir()}
 	view := log.ExtendTo(300, "a").Publish()

@@ -4,17 +4,12 @@ package logtest
 
 import (
 	"context"
-	"crypto/ed25519"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/purlane/custody/internal/crypto/derive"
-	"github.com/purlane/custody/internal/crypto/dkg/dkgtest"
-	"github.com/purlane/custody/internal/crypto/frost"
-	"github.com/purlane/custody/internal/crypto/frost/frosttest"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
@@ -38,34 +33,18 @@ type Cluster struct {
 	// It must not change after the first NewLog.
 	RulesVersion uint8
 
-	t          testing.TB
-	ceremonies *dkgtest.Cluster
-	// logKeyRecordCount is the number of entries of the log key's ceremony.
-	logKeyRecordCount int
-	// keys holds the payout keys by ID, and the log key under "".
-	keys     map[string]thresholdKey
+	t testing.TB
+	*generatedKeys
 	proposal [][]byte
-	// root is nil before ListNamespaceEntries.
-	root         *derive.Root
-	rootCeremony [][]byte
-	handlers     [protocol.PartyCount]atomic.Pointer[http.Handler]
+	handlers [protocol.PartyCount]atomic.Pointer[http.Handler]
 }
 
 // partyKey is the context key of the party that received a request.
 type partyKey struct{}
 
-type thresholdKey struct {
-	group  *frost.GroupKey
-	shares frosttest.Shares
-}
-
-func (k thresholdKey) signMessage(message []byte) []byte {
-	return frosttest.Sign(k.group, k.shares, message)[:ed25519.SignatureSize]
-}
-
-// NewCluster generates the keys and starts servers that answer with status 503.
+// NewCluster starts servers that answer with status 503. All clusters of a process have the same keys.
 func NewCluster(t testing.TB) *Cluster {
-	c := &Cluster{Cluster: protocoltest.NewCluster("example.com/log"), RulesVersion: protocol.MaxBlockVersion, t: t, keys: map[string]thresholdKey{}}
+	c := &Cluster{Cluster: protocoltest.NewCluster(origin), RulesVersion: protocol.MaxBlockVersion, t: t, generatedKeys: getSharedKeys(t)}
 	c.Serve(protocol.AllParties, NewStatusHandler(http.StatusServiceUnavailable))
 	for _, party := range protocol.AllParties.ListMembers() {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -77,37 +56,12 @@ func NewCluster(t testing.TB) *Cluster {
 		})
 		c.Genesis.GetParty(party).PublicURL = server.URL
 	}
-	c.generateKeys()
 	c.PolicyText = cosign.FormatPolicy(c.Genesis, c.keys[""].group.PublicKey[:])
 	var err error
 	if c.Policy, err = receipt.ParsePolicy(c.PolicyText); err != nil {
 		t.Fatal(err)
 	}
 	return c
-}
-
-func (c *Cluster) generateKeys() {
-	c.ceremonies = dkgtest.NewCluster(c.t, c.Cluster)
-	c.ceremonies.RunParties(protocol.AllParties)
-	c.logKeyRecordCount = len(c.ceremonies.Log)
-	c.ceremonies.CreateKeys(KeyIDs...)
-	c.ceremonies.RunParties(protocol.AllParties)
-	for _, activation := range c.ceremonies.Activations {
-		for position := range activation.Keys {
-			key, keyID := thresholdKey{group: &activation.Keys[position]}, ""
-			for i, signer := range c.ceremonies.Signers {
-				for _, share := range signer.Shares {
-					if share.PublicKey == key.group.PublicKey {
-						key.shares[i] = share.KeyShare
-					}
-				}
-			}
-			if !activation.IsLogKey {
-				keyID = activation.KeyIDs[position]
-			}
-			c.keys[keyID] = key
-		}
-	}
 }
 
 // Serve makes handler answer the requests to parties from now on.

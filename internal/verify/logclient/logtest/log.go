@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"maps"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/purlane/custody/internal/config"
@@ -61,12 +62,7 @@ func (c *Cluster) ListSetUpEntries() [][]byte {
 		c.proposal = append(c.proposal, c.ApproveProposal(governance.CreateKeys(KeyIDs), governance.AddSubmitter(SubmitterID, submitterKey), governance.GrantKeys(SubmitterID, KeyIDs))...)
 	}
 	entries := [][]byte{c.Genesis.MarshalStartEntry(TimestampMS), governance.MarshalRulesEntry(TimestampMS, protocol.MinProposedBlockVersion)}
-	for i, record := range c.ceremonies.Log {
-		if i == c.logKeyRecordCount {
-			entries = append(entries, c.proposal...)
-		}
-		entries = append(entries, record.Entry)
-	}
+	entries = slices.Concat(entries, copyEntries(c.logKeyCeremony), c.proposal, copyEntries(c.payoutKeyCeremony))
 	for _, keyID := range KeyIDs {
 		activation := receipt.ActivationEntry{TimestampMS: TimestampMS, PublicKey: c.keys[keyID].group.PublicKey, KeyID: []byte(keyID)}
 		entries = append(entries, activation.Append(nil))

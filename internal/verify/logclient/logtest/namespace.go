@@ -1,9 +1,7 @@
 package logtest
 
 import (
-	"github.com/purlane/custody/internal/crypto/derive"
 	"github.com/purlane/custody/internal/governance"
-	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -34,21 +32,7 @@ func (l *Log) recordNamespaceEntry(entry []byte) {
 // new namespace with room for maxKeys keys: the proposal, the root's ceremony and, last, the root entry.
 func (c *Cluster) ListNamespaceEntries(maxKeys uint64) [][]byte {
 	creation := governance.CreateNamespace(NamespacePrefix, maxKeys)
-	if c.root == nil {
-		// The set-up entries are all that c.ceremonies keeps in its log.
-		setUpCount := len(c.ceremonies.Log)
-		c.ceremonies.CreateKeys(creation.KeyPatterns...)
-		c.ceremonies.RunParties(protocol.AllParties)
-		for _, record := range c.ceremonies.Log[setUpCount:] {
-			c.rootCeremony = append(c.rootCeremony, record.Entry)
-		}
-		c.ceremonies.Log = c.ceremonies.Log[:setUpCount]
-		var err error
-		if c.root, err = derive.NewRoot(c.Genesis.ClusterID(), c.ceremonies.Activations[len(c.ceremonies.Activations)-1].Keys[0].PublicKey); err != nil {
-			c.t.Fatal(err)
-		}
-	}
-	entries := append(c.ApproveProposal(creation, governance.GrantKeys(SubmitterID, creation.KeyPatterns)), c.rootCeremony...)
+	entries := append(c.ApproveProposal(creation, governance.GrantKeys(SubmitterID, creation.KeyPatterns)), copyEntries(c.rootCeremony)...)
 	root := receipt.RootEntry{TimestampMS: TimestampMS, PublicKey: c.root.PublicKey, Prefix: []byte(NamespacePrefix)}
 	return append(entries, root.Append(nil))
 }
