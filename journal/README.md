@@ -120,6 +120,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [The whole cluster on one machine](one-machine.md)
 - [Tuning and measuring on separate machines](separate-machines.md)
 - [The fast network and many clients, on separate machines](fast-network.md)
+- [100,000 payouts a second with four cores a party](four-cores.md)
 - [The cost of envelopes and blocks](batching.md)
 - [Larger envelopes and jobs, and less wasted signing](client-batch-sizes.md)
 - [The applying stage, and the cost of a block](block-cost.md)
