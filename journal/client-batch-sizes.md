@@ -125,7 +125,7 @@ The search for invalid shares took 47 to 63 µs an item, and a job now has about
 
 On the emulated reference network, with eight cores for everything, two runs at 12,000/s had a p99 of 196 and 191 ms, against 185 and 176 ms with `9c60989`. Lost packets cause slightly more hedges of the larger jobs:
 4.6 to 4.7 nonces, against 4.4 to 4.6. At 30,000/s the p50 was 247 and 265 ms, against 375 and 295. **The first second was slower**, with a p99 of 790 and 1,201 ms against 581 and 466.
-The likely cause is that a grant starts at 2,048 credits, where that release started with 7,200 requests. I did not trace it, and did not repeat the runs near the links' capacity.
+The likely cause is that a grant starts at 2,048 credits, where that release started with 7,200 requests. I did not trace it, and did not repeat the runs near the links' capacity. [Separate machines](four-cores.md#a-cold-start-at-100-mbits) confirmed the slower first second.
 
 ## Retries and lookups
 
