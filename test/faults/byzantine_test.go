@@ -99,15 +99,34 @@ func (r *run) delayInEveryRole() {
 func (r *run) returnBesideObstructedTransfers() {
 	returning := protocol.NewPartySet(protocol.PartyCount)
 	r.setBehaviors(byzantine.ObstructTransfers)
-	// The ranking can pass over the faulty parties in one catch-up.
-	cluster.WaitUntil(r.t, "a faulty party is asked for blocks", func() error {
-		r.pauseParties(returning)
+	waitForReturn := func() {
 		start := time.Now()
 		r.WaitForParties(r.t, returning)
 		r.recordDuration("catch_up", time.Since(start))
 		r.waitForCatchUp(returning)
-		return r.checkEvents(byzantine.Event(byzantine.ObstructTransfers), byzantine.ReceivedStoreBytes)
+	}
+	r.pauseParties(returning)
+	waitForReturn()
+
+	// The ranking may pass over the faulty parties in every catch-up. So the party now
+	// restarts with a backlog, and reaches only them until they have delayed a response.
+	setHonestLinks := func(isBlackholed bool) {
+		for _, honest := range (protocol.AllParties &^ returning &^ r.scenario.faultyParties).ListMembers() {
+			r.SetBlackholed(honest, protocol.PartyCount, isBlackholed)
+			r.SetBlackholed(protocol.PartyCount, honest, isBlackholed)
+		}
+	}
+	r.KillParties(returning)
+	r.holdFault(returning)
+	setHonestLinks(true)
+	delayedCount := r.sumEvents()[byzantine.Event(byzantine.ObstructTransfers)]
+	r.StartParties(r.t, returning)
+	cluster.WaitUntil(r.t, "a faulty party is asked for blocks", func() error {
+		return r.checkEventAbove(byzantine.Event(byzantine.ObstructTransfers), delayedCount)
 	})
+	setHonestLinks(false)
+	waitForReturn()
+	cluster.RequireNoError(r.t, r.checkEvents(byzantine.ReceivedStoreBytes))
 	r.setBehaviors()
 }
 
