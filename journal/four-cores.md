@@ -62,4 +62,4 @@ The same machines had 100 Mbit/s for each party. One client sent 30,000 payouts/
 | `9c60989` | 316, 462, 394, 213, 204 | 181 | 19; 1 |
 
 **The regression is real.** The first second was slower in each pair of runs, with a median of 604 ms against 316. In one run the latency stayed near 1 s until the load ended, and I did not find why.
-The parties had more steal time in each run of `59490f2`, but its best run had the most. The suspected cause is still the first grant of 2,048 credits, and is still not traced.
+The parties had more steal time in each run of `59490f2`, but its best run had the most. The suspected cause is still the first grant of 2,048 credits, and is still not traced. The [bug's file](bugs/cold-start-on-slow-links.md) has later experiments in the queue model.

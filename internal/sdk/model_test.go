@@ -29,6 +29,8 @@ type queueModel struct {
 	now     time.Time
 	// baseLatency is that of an envelope that meets no queue. It includes roundTrip.
 	roundTrip, baseLatency time.Duration
+	// linkDelay is the Demand.LinkDelay that each client states. It delays no envelope.
+	linkDelay time.Duration
 	// readDelay is what the read of the messages and the late signing add to the latency of a lookup.
 	readDelay time.Duration
 	// readCost is the capacity that a read takes, in writes. envelopeCost is that of an envelope.
@@ -163,7 +165,7 @@ func (m *queueModel) exchangePing(client *modelClient) {
 		client.grant = client.nextGrant
 	}
 	if !m.now.Before(client.pingAt) {
-		demand := credit.Demand{Cost: client.admission.getSpentCredits() + client.admission.getWaiting().getCost(), RoundTrip: m.roundTrip}
+		demand := credit.Demand{Cost: client.admission.getSpentCredits() + client.admission.getWaiting().getCost(), RoundTrip: m.roundTrip, LinkDelay: m.linkDelay}
 		client.nextGrant = client.account.ComputeGrant(m.now, demand)
 		client.pongAt, client.pingAt = m.now.Add(m.roundTrip), m.now.Add(max(m.roundTrip, busyPingInterval+client.grant.EnvelopeGap))
 	}
