@@ -70,3 +70,27 @@ That was wrong, or at least did not repeat. These are 14 runs of each build, eig
 | the measured window | 2.5, 3.4, 4.9 |
 | a fixed window of 8 | 2.8, 4.1, 5.2 |
 | a silence timeout of 1 s | 2.8, 3.5, 5.0 |
+
+## Obstructed transfers, the default suite and private payouts
+
+These are the verdicts of a model that wrote none of the three changes. No person has reviewed them.
+
+**`obstruct-transfers` (d9a29d4) is more reliable, but weaker in one case.** No limit or seed changed, both events are still required, and a restart with only faulty peers is a new case.
+
+- The earlier scenario required a delayed response while a *paused* party caught up, with its ranking intact and all six servers reachable. Now only the restart requires one, and it resets the ranking.
+  An [earlier restart](bugs/obstruct-transfers-test-waits-for-chance.md) was undone as less strict. In four runs that logged each phase, the pause had no delayed response.
+- The honest links return at the first delayed response. Those four runs each had two before that moment and none after it. So nothing requires the party to choose a faulty server beside honest ones.
+  Two runs of the benchmark, with a larger backlog, each had two delayed responses after the pause, and one after the links returned.
+- In `BenchmarkFaults`, the second `catch_up_ms` overwrites the first. It starts when the links return, which omits 1.4 and 3.5 s after the restart in two runs. It is not comparable with earlier figures.
+  The limit of 2 s without a miss is unchanged, and covers a longer run. `lasting_p99_ms` still covers the pause.
+- As before, the event does not name the requester, so another party's fetch can satisfy the wait.
+
+The test passed five times of five. At 1,000 requests a second, the benchmark first **failed** with 7,643 `overloaded` answers and no violation, beside a second cluster on an overloaded machine. Its misses began in the unchanged pause.
+Without that cluster, the earlier and the new scenario each passed once, with worst windows of 586 and 531 ms. It was not run at 12,000 a second.
+
+**The default suite (4e0bd66) is weaker alone, and `.ci/run` is as strict.** With AVX-512, `go test ./...` starts no scalar cluster. In `bank`, `audit` and `monitor` it cannot see an error of a real `fsync`, such as that of a closed file.
+`.ci/run` still covers both, and the bank's test of power loss keeps its simulated disk. No assertion or seed changed. A search found no test that needs two `logtest` clusters with different keys. This was read, and not run.
+
+**Private payouts in the fault tests (c831267) are as strict.** They replace a quarter of the fresh requests, so a seed gives other messages, and a quarter fewer have random sizes.
+The benchmark, the limited links and the measured known bugs send none, and keep their workload. So no fault test measures the latency of private payouts.
+The history checker accepts `approval_required` only where a configured limit explains it, and a replaced party's cosignature only for a recorded replacement. The updated mutations were read, and not run.
