@@ -30,3 +30,16 @@ A request ID has up to 128 characters, and the format 35. A hash would need a ne
 A return often quotes only the `EndToEndId`, which the platform chooses and may repeat. A replacement usually does repeat it. Then the first payout's old return file, read again, must not return the replacement,
 since that would permit a second replacement of a payout that was paid. The index has the first and the last payout of each such ID, and the file is refused if they differ.
 A test for a successor ledger failed at first: its import kept only the request IDs, so the lost ledger's payout was invisible, and its return matched the later one. The import now keeps those records.
+
+## Speed
+
+`encoding/xml` needs about 12 s of CPU time for a million indented transactions (463 MB), so the reader cuts the text before a `<` and tokenizes the blocks on all cores.
+On a busy host, validating that file took 8.6 s. Dropping indentation in the workers, and giving the serial checks their own goroutine, together made it 7.3 s; a CSV file went from 2.1 to 1.8 s. These are single runs.
+Looking up returns on all cores took 500,000 of them from 15.5 to 7.1 s, and parsing old receipts on all cores took a repeated `custody sign` from 14.5 to 7.7 s.
+
+[Performance](../docs/performance.md) has the figures for a million payouts. I planned three runs of each format, but my timeout of 290 s ended the benchmark after four runs in all.
+A run with ten million rows, which signs, signs again and accepts before it reports, did not finish within the same timeout, so it gave no figure.
+
+## Review
+
+A [tester](review-iso20022-and-clients.md) found that a return could still match the wrong payout in three ways, one of which permitted a double payment. That review has the fixes.

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/dev/devnet"
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/operator/clusterstatus"
 	"github.com/purlane/custody/internal/operator/submit"
@@ -99,35 +101,34 @@ func (r *run) delayInEveryRole() {
 func (r *run) returnBesideObstructedTransfers() {
 	returning := protocol.NewPartySet(protocol.PartyCount)
 	r.setBehaviors(byzantine.ObstructTransfers)
-	waitForReturn := func() {
+	// The ranking can pass over the faulty parties in one catch-up.
+	isRepeated := false
+	cluster.WaitUntil(r.t, "a faulty party is asked for blocks", func() error {
+		// The load's own backlog often fits in the sockets, so that the party fetches nothing.
+		if isRepeated {
+			r.forEachParty(returning, (*devnet.Party).Pause)
+			r.signLargeBacklog()
+		}
+		isRepeated = true
+		r.pauseParties(returning)
 		start := time.Now()
 		r.WaitForParties(r.t, returning)
 		r.recordDuration("catch_up", time.Since(start))
 		r.waitForCatchUp(returning)
-	}
-	r.pauseParties(returning)
-	waitForReturn()
-
-	// The ranking may pass over the faulty parties in every catch-up. So the party now
-	// restarts with a backlog, and reaches only them until they have delayed a response.
-	setHonestLinks := func(isBlackholed bool) {
-		for _, honest := range (protocol.AllParties &^ returning &^ r.scenario.faultyParties).ListMembers() {
-			r.SetBlackholed(honest, protocol.PartyCount, isBlackholed)
-			r.SetBlackholed(protocol.PartyCount, honest, isBlackholed)
-		}
-	}
-	r.KillParties(returning)
-	r.holdFault(returning)
-	setHonestLinks(true)
-	delayedCount := r.sumEvents()[byzantine.Event(byzantine.ObstructTransfers)]
-	r.StartParties(r.t, returning)
-	cluster.WaitUntil(r.t, "a faulty party is asked for blocks", func() error {
-		return r.checkEventAbove(byzantine.Event(byzantine.ObstructTransfers), delayedCount)
+		return r.checkEvents(byzantine.Event(byzantine.ObstructTransfers), byzantine.ReceivedStoreBytes)
 	})
-	setHonestLinks(false)
-	waitForReturn()
-	cluster.RequireNoError(r.t, r.checkEvents(byzantine.ReceivedStoreBytes))
 	r.setBehaviors()
+}
+
+// signLargeBacklog logs 4 MiB of incompressible messages.
+func (r *run) signLargeBacklog() {
+	batch := make([]client.Request, 512)
+	for i := range batch {
+		batch[i] = cluster.NewRequest(0)
+		batch[i].Message = make([]byte, 8<<10)
+		_, _ = rand.Read(batch[i].Message) // It never fails.
+	}
+	r.signBatchUntilDefinitive(batch)
 }
 
 // suspectLeader requires that a term survives faultDuration of false suspicion. A busy
