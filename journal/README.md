@@ -55,6 +55,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Scoped tokens](scoped-tokens.md)
 - [ISO 20022 in and out](iso20022.md)
 - [Clients in TypeScript and Python](language-clients.md)
+- [The test of obstructed transfers still waits for chance](obstructed-transfers-test.md)
 - [Paying once: the bank's ledger](paying-once.md)
 - [Spellings of a UUID](uuid-spellings.md)
 - [Cancellation and ordered lookups](cancellation.md)

@@ -11,7 +11,7 @@ Also, a pause leaves a backlog of 40 kB, which the party often takes from its so
 
 **Fix.** The proxy drops only responses with `Records`, which the flood requests. The scenario is that of 97c0637, so it still repeats the catch-up until a faulty party is asked.
 
-**Wrong attempts.** Removing the delay of the faulty links after the first catch-up did not prevent the timeout. Restarting the party reset its ranking, but a reviewer found that less strict. Tripling the round trip to the honest servers gave 17 of 51, so the ranking was not the main cause. Adding 4 MiB to each repeated catch-up gave 39 of 41, but changed the workload, and no timeout was seen after the fix of the proxy. All four were undone, and the last [returned](flaky-obstructed-transfers.md) after further timeouts.
+**Wrong attempts.** Removing the delay of the faulty links after the first catch-up did not prevent the timeout. Restarting the party reset its ranking, but a reviewer found that less strict. Tripling the round trip to the honest servers gave 17 of 51, so the ranking was not the main cause. Adding 4 MiB to each repeated catch-up gave 39 of 41, but changed the workload, and no timeout was seen after the fix of the proxy. All four are undone. The scenario has [timed out again](../obstructed-transfers-test.md) since.
 
 **Cost.** None.
 
