@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/dev/devnet"
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/operator/clusterstatus"
 	"github.com/purlane/custody/internal/operator/submit"
@@ -100,7 +102,14 @@ func (r *run) returnBesideObstructedTransfers() {
 	returning := protocol.NewPartySet(protocol.PartyCount)
 	r.setBehaviors(byzantine.ObstructTransfers)
 	// The ranking can pass over the faulty parties in one catch-up.
+	isRepeated := false
 	cluster.WaitUntil(r.t, "a faulty party is asked for blocks", func() error {
+		// The load's own backlog often fits in the sockets, so that the party fetches nothing.
+		if isRepeated {
+			r.forEachParty(returning, (*devnet.Party).Pause)
+			r.signLargeBacklog()
+		}
+		isRepeated = true
 		r.pauseParties(returning)
 		start := time.Now()
 		r.WaitForParties(r.t, returning)
@@ -109,6 +118,17 @@ func (r *run) returnBesideObstructedTransfers() {
 		return r.checkEvents(byzantine.Event(byzantine.ObstructTransfers), byzantine.ReceivedStoreBytes)
 	})
 	r.setBehaviors()
+}
+
+// signLargeBacklog logs 4 MiB of incompressible messages.
+func (r *run) signLargeBacklog() {
+	batch := make([]client.Request, 512)
+	for i := range batch {
+		batch[i] = cluster.NewRequest(0)
+		batch[i].Message = make([]byte, 8<<10)
+		_, _ = rand.Read(batch[i].Message) // It never fails.
+	}
+	r.signBatchUntilDefinitive(batch)
 }
 
 // suspectLeader requires that a term survives faultDuration of false suspicion. A busy

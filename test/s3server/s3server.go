@@ -117,7 +117,15 @@ func (s *Server) createBucket(ctx context.Context) error {
 }
 
 // Pause makes the server accept connections and answer none, until Resume.
-func (s *Server) Pause(t testing.TB) { assert.RequireNoError(t, s.process.Signal(syscall.SIGSTOP)) }
+func (s *Server) Pause(t testing.TB) {
+	t.Helper()
+	assert.RequireNoError(t, s.process.Signal(syscall.SIGSTOP))
+	// The other threads keep serving until the thread that receives the signal is scheduled.
+	var status syscall.WaitStatus
+	if _, err := syscall.Wait4(s.process.Pid, &status, syscall.WUNTRACED, nil); err != nil || !status.Stopped() {
+		t.Fatalf("wait for the S3 server to stop: status %#x, error %v", status, err)
+	}
+}
 
 // Resume ends Pause.
 func (s *Server) Resume(t testing.TB) { assert.RequireNoError(t, s.process.Signal(syscall.SIGCONT)) }
