@@ -12,6 +12,12 @@ We then killed the party instead of pausing it, so that it must fetch. One of fo
 
 A restart that reached only the faulty parties (d9a29d4) made the attack certain. A second model [found it weaker](review-changed-tests.md), since no paused party had to meet a faulty server beside honest ones, so it is undone.
 
-A backlog of 4 MiB in each repeated pause (bcf5127) passed four concurrent runs in 15 to 19 s. It changed the scenario's workload and had no review, so it is undone too.
+A backlog of 4 MiB in each repeated pause (bcf5127) passed four concurrent runs in 15 to 19 s. We undid it, because it had no review. The unchanged scenario then failed in CI, after 17 rounds without one request to a faulty party.
 
-**Result.** The scenario is unchanged, and can still time out on a busy machine. The backlog is the best candidate, once a second reader has checked it.
+**Result.** The first round is the original one. Each further round has the backlog, since the load's own backlog often fits in the sockets, and the party then fetches nothing.
+Three runs on two cores took 19, 27 and 31 s. The [review](review-changed-tests.md) has a second model's verdict.
+
+## The paused S3 server
+
+In the same CI run, `TestS3` read an object from a server that it had just paused. `SIGSTOP` goes to one thread, and the others keep running until that thread is scheduled.
+A small program that echoes a byte answered 130 of 300 requests that were sent right after the signal, on two busy cores. It answered none once the sender waited for the stop with `wait4`. `s3server.Pause` now waits.
