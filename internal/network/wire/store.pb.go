@@ -421,7 +421,9 @@ type RecordRange struct {
 	// For the table of snapshot pages, the digest of the one page.
 	Digest []byte `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Unless it is 0, the response ends with the record that reaches this size.
-	ByteLimit     uint32 `protobuf:"varint,6,opt,name=byte_limit,json=byteLimit,proto3" json:"byte_limit,omitempty"`
+	ByteLimit uint32 `protobuf:"varint,6,opt,name=byte_limit,json=byteLimit,proto3" json:"byte_limit,omitempty"`
+	// For the table of scattered records, each record's number times 16 plus its level.
+	Records       []uint64 `protobuf:"varint,7,rep,packed,name=records,proto3" json:"records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -496,6 +498,13 @@ func (x *RecordRange) GetByteLimit() uint32 {
 		return x.ByteLimit
 	}
 	return 0
+}
+
+func (x *RecordRange) GetRecords() []uint64 {
+	if x != nil {
+		return x.Records
+	}
+	return nil
 }
 
 // OpeningQuery asks for a request's entry, and its salt and message.
@@ -837,7 +846,7 @@ const file_store_proto_rawDesc = "" +
 	"\tpositions\x18\x02 \x03(\rR\tpositions\"?\n" +
 	"\rSnapshotPiece\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xa5\x01\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xbf\x01\n" +
 	"\vRecordRange\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x14\n" +
@@ -846,7 +855,8 @@ const file_store_proto_rawDesc = "" +
 	"local_only\x18\x04 \x01(\bR\tlocalOnly\x12\x16\n" +
 	"\x06digest\x18\x05 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
-	"byte_limit\x18\x06 \x01(\rR\tbyteLimit\"C\n" +
+	"byte_limit\x18\x06 \x01(\rR\tbyteLimit\x12\x18\n" +
+	"\arecords\x18\a \x03(\x04R\arecords\"C\n" +
 	"\fOpeningQuery\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +

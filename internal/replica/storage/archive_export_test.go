@@ -81,7 +81,7 @@ func TestAbandonedExportsAreEvicted(t *testing.T) {
 			requested, fetch := RecordRange{Table: TableBlocks, First: height, Count: 1}, func() [][]byte { return [][]byte{{1}} }
 			exports.exportRecords(requested, 1, fetch)
 			time.Sleep(exportEvictionDelay)
-			if count := len(exports.reads); count > maxExportWeight/bulkExportWeight || exports.reads[count-1].requested != requested {
+			if count := len(exports.reads); count > maxExportWeight/bulkExportWeight || exports.reads[count-1].requested.First != requested.First {
 				t.Fatalf("%d results are cached, expected at most %d, including block %d", count, maxExportWeight/bulkExportWeight, height)
 			}
 		}

@@ -2,8 +2,10 @@ package storage
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/purlane/custody/internal/platform/durable/durabletest"
@@ -100,5 +102,56 @@ func TestOnlyUnpinnedChunksAreEvicted(t *testing.T) {
 	}
 	if byteCount == 0 || byteCount > testLimits.held.byteCount {
 		t.Fatalf("the held chunks have %d bytes, expected 1 to %d", byteCount, testLimits.held.byteCount)
+	}
+}
+
+// countingPeers counts the requests for pending envelopes.
+type countingPeers struct {
+	*gatedPeers
+	requestCount atomic.Int64
+}
+
+func (p *countingPeers) FetchRecords(ctx context.Context, requested RecordRange, verify func([][]byte) error) ([][]byte, error) {
+	if !requested.IsLocalOnly {
+		<-ctx.Done() // The backfill would fetch the branches.
+		return nil, ctx.Err()
+	}
+	p.requestCount.Add(1)
+	return p.gatedPeers.FetchRecords(ctx, requested, verify)
+}
+
+func TestChunksAndTheirBranchesTakeOneRequest(t *testing.T) {
+	chain, directory := newVersion5Chain(34, 180), t.TempDir()
+	source := openTestStore(t, chain.buildStore(t, 180))
+	copyTestSnapshot(t, source, 180, directory)
+	peers := &countingPeers{gatedPeers: newGatedPeers(t, source)}
+	store := openJoiner(t, directory, peers)
+	// Each is below two absent branches. None has a separate attachment, which needs a request of its own.
+	var indexes []uint64
+	for _, index := range []uint64{300, 2000, 4500, 8000} {
+		for chain.ids[index] == nil {
+			index++
+		}
+		indexes = append(indexes, index)
+	}
+	if size := source.GetSize(); size < 2*fanOut*fanOut*fanOut {
+		t.Fatalf("the log has %d entries, expected two full branches of level 2", size)
+	}
+	for range 2 {
+		assert.RequireNoError(t, store.HoldEntries(t.Context(), indexes, 1, ReachHolders))
+		assert.RequireNoError(t, chain.readHeldEntries(t, store, indexes))
+		if count := peers.requestCount.Load(); count != 1 {
+			t.Fatalf("holding the entries took %d requests, expected 1", count)
+		}
+	}
+}
+
+func TestScatteredExportEndsBeforeAnInvalidRecord(t *testing.T) {
+	source := openTestStore(t, newVersion5Chain(35, 20).buildStore(t, 20))
+	for _, invalid := range []RecordID{newRecordID(levelCount, 0), newRecordID(levelCount+3, 0), newRecordID(1, 1<<59), newRecordID(0, source.GetSize()/fanOut)} {
+		requested := RecordRange{Table: TableScattered, Records: []RecordID{newRecordID(1, 0), invalid, newRecordID(0, 0)}}
+		if records := source.ExportRecords(requested, 1<<20); len(records) != 1 {
+			t.Errorf("got %d records with the ID %#x in second position, expected 1", len(records), invalid)
+		}
 	}
 }

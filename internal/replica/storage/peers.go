@@ -20,6 +20,8 @@ const (
 	TableBlocks TableID = levelCount + 1
 	// TablePages has the pages of the snapshots. A range of it is one page, which Digest names.
 	TablePages TableID = levelCount + 8
+	// TableScattered has the records of all levels of the log. A range of it is the Count records that Records names.
+	TableScattered TableID = levelCount + 9
 )
 
 // RecordRange is Count records from First. Blocks are in descending order,
@@ -32,6 +34,7 @@ type RecordRange struct {
 	// IsBackground lets the fetch yield to the live traffic.
 	IsBackground bool
 	Digest       protocol.Digest
+	Records      []RecordID
 }
 
 // ErrUnprovenRequest rejects a response without blaming its sender: its first block is not

@@ -162,6 +162,8 @@ func (s *Store) ExportRecords(requested RecordRange, byteLimit int) (records [][
 	switch {
 	case requested.Table == TablePages:
 		return s.exportPage(requested.Digest)
+	case requested.Table == TableScattered:
+		return s.exportScatteredRecords(requested.Records, byteLimit)
 	case requested.Count == 0 || requested.Table > TableBlocks:
 		return nil
 	case requested.Table == TableBlocks:

@@ -215,6 +215,8 @@ func (id TableID) String() string {
 		return "the chain"
 	case TablePages:
 		return "the pages"
+	case TableScattered:
+		return "a list of chunks and branches"
 	case TableAttachments:
 		return "the attachments"
 	case tableIDLists:

@@ -27,6 +27,9 @@ func (s *Service) FetchRecords(ctx context.Context, requested storage.RecordRang
 	if requested.Table == storage.TablePages {
 		request.GetRecords().Digest = requested.Digest[:]
 	}
+	for _, id := range requested.Records {
+		request.GetRecords().Records = append(request.GetRecords().Records, uint64(id))
+	}
 	if requested.IsBackground {
 		byteLimit, err := s.pacer.waitForTurn(ctx)
 		defer func() { s.pacer.chargeResponse(time.Now(), byteLimit, countBytes(verified)) }()

@@ -121,6 +121,9 @@ func (s *session) buildResponse(request *wire.StoreRequest, byteLimit int) *wire
 	case *wire.StoreRequest_Records:
 		requested := storage.RecordRange{Table: storage.TableID(body.Records.GetTable()), First: body.Records.GetFirst(), Count: body.Records.GetCount(), IsLocalOnly: body.Records.GetLocalOnly()}
 		copy(requested.Digest[:], body.Records.GetDigest())
+		for _, id := range body.Records.GetRecords() {
+			requested.Records = append(requested.Records, storage.RecordID(id))
+		}
 		if requestedLimit := int(body.Records.GetByteLimit()); requestedLimit > 0 {
 			byteLimit = min(byteLimit, requestedLimit)
 		}
