@@ -81,6 +81,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [The store's components, a fixed memory for filters, and a bounded status](store-components.md)
 - [The archive, and one read path](archive.md)
 - [The joiner: counting before the index is complete](joiner.md)
+- [A joiner's latency, and the time until it is complete](joiner-speed.md)
 - [Snapshots in pages, and a table for ten million keys](snapshot-pages.md)
 - [The cost of an index read outside the page cache](cold-index-reads.md)
 - [Filters for the request ID index](id-filters.md)

@@ -32,7 +32,7 @@ I did not build the design's rule. I removed one part of mine at a time, with 2,
 An envelope whose wait three others have ended is not charged to the party's own timer. Charging it would hold the rate at one party's, but faulty parties could then run up that debt and starve every old retry.
 Without it, a faulty submitter and two faulty parties can use the timers of four honest parties at once.
 
-The wait does not cover the young entries that only a joiner lacks. That is [an open bug](bugs/joiner-scattered-retries.md).
+The wait did not cover the young entries that only a joiner lacks. That was [a bug](bugs/joiner-scattered-retries.md).
 
 ## Other departures
 

@@ -42,7 +42,7 @@ One early run hung because the test's proxy had been built with another protobuf
 ## Left alone
 
 - **A joiner signs no absence.** So `custody lookup` cannot answer `absent` beside a joiner and two parties that are down. The manual now says so. Asking the peers would let any public reader spend the joiner's transfer budget.
-- **Scattered retries** [stay open](bugs/joiner-scattered-retries.md), and may not end after a day.
+- **Scattered retries** [stayed open](bugs/joiner-scattered-retries.md) in this review, and might not have ended after a day.
 - While no archive answers, no peer answers a joiner about an old envelope. The joiner cannot tell that it is old, and charges it to the submitter's ordinary quota. Once that is full, it gets that submitter's fresh envelopes only from its peers, and later. This was not run.
 - The backfill's check for a repeated ID compares index keys, so it misses a repeated upper-case UUID from before version 5. An offline command that completes a joiner's index skips the check. Both matter only with three faulty parties.
 - A change of members may replace two seats while two other parties are joiners, which leaves four. Only the gate for planned work prevents that.

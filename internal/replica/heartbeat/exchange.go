@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/purlane/custody/internal/network/health"
@@ -53,6 +54,8 @@ type Exchange struct {
 	programVersion string
 	// failure holds the first reason why this replica must stop.
 	failure chan error
+	// joiners is a protocol.PartySet. It is written under mutex.
+	joiners atomic.Uint32
 
 	mutex sync.Mutex // guards the fields below and those of each stream
 	local LocalState
@@ -182,10 +185,18 @@ func (e *Exchange) recordHeartbeat(peer protocol.PartyID, source *stream, heartb
 		source.firstReceivedAt, e.incoming[peer-1] = now, append(streams, source)
 	}
 	source.latest, source.lastReceivedAt = heartbeat, now
+	joiners := e.GetJoiners().Without(peer)
+	if heartbeat.UnindexedSize > 0 {
+		joiners = joiners.With(peer)
+	}
+	e.joiners.Store(uint32(joiners))
 	if err := e.heads.compareHead(peer, heartbeat.ComparedHead); err != nil {
 		e.reportFailure(err)
 	}
 }
+
+// GetJoiners returns the peers whose last heartbeat, however old, said that they are joiners. It takes no lock.
+func (e *Exchange) GetJoiners() protocol.PartySet { return protocol.PartySet(e.joiners.Load()) }
 
 // findLiveStream returns the newest stream of party that has not timed out, or
 // nil. A party is duplicated if an older process still sends after a newer one

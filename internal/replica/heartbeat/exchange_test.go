@@ -11,6 +11,21 @@ import (
 	"github.com/purlane/custody/test/assert"
 )
 
+func TestLastHeartbeatDecidesWhoIsAJoiner(t *testing.T) {
+	exchange := New(1, nil)
+	var streams [protocol.PartyCount + 1]stream
+	for step, test := range []struct {
+		peer          protocol.PartyID
+		unindexedSize uint64
+		expected      protocol.PartySet
+	}{{2, 9, protocol.NewPartySet(2)}, {3, 0, protocol.NewPartySet(2)}, {3, 9, protocol.NewPartySet(2, 3)}, {2, 0, protocol.NewPartySet(3)}} {
+		exchange.recordHeartbeat(test.peer, &streams[test.peer], &wire.Heartbeat{UnindexedSize: test.unindexedSize}, time.Unix(int64(100*step), 0))
+		if actual := exchange.GetJoiners(); actual != test.expected {
+			t.Errorf("step %d: the joiners are %s, expected %s", step, actual, test.expected)
+		}
+	}
+}
+
 func TestObservesRestartDuplicateClockAndTimeout(t *testing.T) {
 	exchange, now := New(1, nil), time.UnixMilli(1_000_000)
 	var streams [2]stream

@@ -52,6 +52,8 @@ type Config struct {
 	Transfer *transfer.Service
 	// IsQuorumAhead reports whether five peers have cosigned a larger tree than this party has.
 	IsQuorumAhead func() bool
+	// GetJoiners returns the peers whose last heartbeat said that they are joiners.
+	GetJoiners func() protocol.PartySet
 	// CheckRulesSupport returns an error unless enough parties can finalize a block of blockVersion.
 	CheckRulesSupport func(blockVersion uint8) error
 	// The meshes of the lanes with these names.

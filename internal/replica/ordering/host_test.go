@@ -143,7 +143,7 @@ func (c *cluster) startParty(id protocol.PartyID) *Host {
 		Replica: &config.Replica{Membership: identities.Genesis, Party: id, ReplicaKey: identities.Secrets(id).ReplicaKey, DataDirectory: p.directory},
 		Store:   store, Machine: machine, Files: files, Transfer: transfer.New(logger, nil), Logger: logger,
 		Chain:         c.observer.wrapChain(blocks, id, last.Block.Height),
-		IsQuorumAhead: func() bool { return false },
+		IsQuorumAhead: func() bool { return false }, GetJoiners: func() protocol.PartySet { return 0 },
 		CheckRulesSupport: func(uint8) error {
 			if !c.supportsNewRules.Load() {
 				return errors.New("too few replicas know the rules")

@@ -163,6 +163,7 @@ func (h *Host) publishStatus(now time.Time) {
 	h.loop.pool.SetNetwork(mempool.Network{
 		RoundTrip: current.RoundTrip, Reachable: current.Reachable &^ current.SkippedLeaders,
 		IsBehind: !current.CaughtUp, IsNeeded: !h.config.IsQuorumAhead(), IsLeader: current.Leader == h.config.Replica.Party,
+		Joiners: h.config.GetJoiners(),
 	})
 	h.loop.load.recordLogSize(h.config.Store.GetSize(), h.config.Store.GetTimestampMS())
 	h.config.Transfer.SetLoad(h.loop.load.classifyLoad(now, &current))

@@ -33,8 +33,17 @@ type Resolver struct {
 	store         *storage.Store
 	machine       *state.Machine
 	reportBlocked func() (withdraw func())
-	// submitterReads maps the ID of each submitter with an accepted envelope to its *semaphore.Weighted.
-	submitterReads sync.Map
+	// permits maps the ID of each submitter with an accepted envelope to its *submitterPermits.
+	permits sync.Map
+}
+
+// submitterPermits count the chunks that are being fetched for one submitter. Its envelopes get them in order.
+type submitterPermits struct{ archive, peers *semaphore.Weighted }
+
+func (t *Task) getPermits() *submitterPermits {
+	created := &submitterPermits{semaphore.NewWeighted(maxSubmitterReads), semaphore.NewWeighted(storage.MaxHoldChunkCount)}
+	stored, _ := t.resolver.permits.LoadOrStore(t.prepared.Envelope.SubmitterID, created)
+	return stored.(*submitterPermits)
 }
 
 // New returns a resolver for the envelopes that machine prepares. reportBlocked is transfer.Service.ReportBlocked.
@@ -46,7 +55,10 @@ func New(store *storage.Store, machine *state.Machine, reportBlocked func() (wit
 // It waits for that search, but for no peer, archive or repair.
 func (r *Resolver) Inspect(prepared *state.Prepared) (resolution mempool.Resolution, oldPositions []uint32) {
 	found := r.inspectProbe(prepared)
-	resolution = mempool.Resolution{NeedsEntries: found.UnreadCount > 0, OldChunkCount: found.OldChunkCount}
+	resolution = mempool.Resolution{
+		NeedsEntries: found.UnreadCount > 0, OldChunkCount: found.OldChunkCount,
+		ScatteredChunkCount: found.ScatteredChunkCount, MayBeScattered: found.MayBeScattered,
+	}
 	if found.Prefix.Size > 0 {
 		resolution.Question = &matches.Question{Prefix: found.Prefix, Digest: prepared.Envelope.Digest, KeysDigest: found.KeysDigest}
 	}
@@ -69,13 +81,16 @@ type Task struct {
 	// supplySignal follows each change of supply, which is nil until a peer claims to hold the entries.
 	supply       atomic.Pointer[mempool.Supply]
 	supplySignal chan struct{}
-	// finalized is closed with the first supply that says so.
-	finalized chan struct{}
+	// finalized ends with the first supply that says so.
+	finalized     context.Context
+	markFinalized context.CancelFunc
 }
 
 // NewTask returns a task that does nothing before Run.
 func (r *Resolver) NewTask(prepared *state.Prepared) *Task {
-	return &Task{resolver: r, prepared: prepared, answers: make(chan matches.Answer, 1), supplySignal: make(chan struct{}, 1), finalized: make(chan struct{})}
+	task := &Task{resolver: r, prepared: prepared, answers: make(chan matches.Answer, 1), supplySignal: make(chan struct{}, 1)}
+	task.finalized, task.markFinalized = context.WithCancel(context.Background())
+	return task
 }
 
 // AddAnswer takes the envelope's element of mempool.Core.TakeProvenAnswers.
@@ -88,8 +103,9 @@ func (t *Task) AddAnswer(answer matches.Answer) {
 
 // AddSupply takes an element of mempool.Output.Supplies.
 func (t *Task) AddSupply(supply mempool.Supply) {
-	if previous := t.supply.Swap(&supply); supply.IsFinalized && (previous == nil || !previous.IsFinalized) {
-		close(t.finalized)
+	t.supply.Store(&supply)
+	if supply.IsFinalized {
+		t.markFinalized()
 	}
 	wait.SendSignal(t.supplySignal)
 }
@@ -144,8 +160,7 @@ func (t *Task) attemptFetch(ctx context.Context, reach storage.Reach) bool {
 
 // fetchFromArchive also finds the entries once damaged data has been repaired.
 func (t *Task) fetchFromArchive(ctx context.Context) {
-	stored, _ := t.resolver.submitterReads.LoadOrStore(t.prepared.Envelope.SubmitterID, semaphore.NewWeighted(maxSubmitterReads))
-	permits := stored.(*semaphore.Weighted)
+	permits := t.getPermits().archive
 	for backoff := (wait.Backoff{Min: health.MinRetryDelay, Max: maxRetryDelay}); ; {
 		readCount := int64(min(t.resolver.inspectProbe(t.prepared).UnreadCount, maxSubmitterReads))
 		if permits.Acquire(ctx, readCount) != nil {
@@ -171,7 +186,7 @@ func (t *Task) fetchFromPeers(ctx context.Context) {
 		case <-retry:
 		}
 		supply := t.supply.Load()
-		if t.attemptFetch(ctx, storage.ReachHolders) || supply.IsFinalized && t.attemptFetch(ctx, storage.ReachIntake) {
+		if t.attemptFetchFromHolders(ctx) || supply.IsFinalized && t.attemptFetch(ctx, storage.ReachIntake) {
 			return
 		}
 		if supply.HasHonestHolder {
@@ -180,12 +195,25 @@ func (t *Task) fetchFromPeers(ctx context.Context) {
 	}
 }
 
+// attemptFetchFromHolders waits for the submitter's earlier envelopes unless this one is finalized. So a
+// flood of pending envelopes neither fills the link nor delays the ones that a block needs.
+func (t *Task) attemptFetchFromHolders(ctx context.Context) bool {
+	waitCtx, cancel := context.WithCancel(t.finalized)
+	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
+	permits, readCount := t.getPermits().peers, int64(min(t.resolver.inspectProbe(t.prepared).UnreadCount, storage.MaxHoldChunkCount))
+	if permits.Acquire(waitCtx, readCount) == nil {
+		defer permits.Release(readCount)
+	}
+	return t.attemptFetch(ctx, storage.ReachHolders)
+}
+
 // watchFinalized reports the envelope as blocked if the peers have evicted its chunks and no archive answers.
 // Damaged data is no reason: a snapshot would only interrupt its repair.
 func (t *Task) watchFinalized(ctx context.Context) {
 	select {
 	case <-ctx.Done():
-	case <-t.finalized:
+	case <-t.finalized.Done():
 	}
 	if wait.SleepFor(ctx, blockedTimeout) == nil && t.resolver.inspectProbe(t.prepared).NeedsRemoteEntries {
 		defer t.resolver.reportBlocked()()

@@ -40,6 +40,8 @@ type requestIndex struct {
 	insertMutex sync.Mutex
 	// frozenHead is the log of the last snapshot, which need not be durable yet.
 	frozenHead idindex.TreeHead
+	// settledSize is the size of the snapshot before that, whose pairs the other parties have had time to flush too.
+	settledSize atomic.Uint64
 	// repairMutex keeps a repair of ids apart from its comparison with the log, which may clear it.
 	repairMutex sync.Mutex
 	// completed is closed once ids is the live index and covers the whole log.
@@ -66,6 +68,7 @@ func (x *requestIndex) openMainIndex() (err error) {
 		return err
 	}
 	x.live.Store(x.ids)
+	x.settledSize.Store(x.frozenHead.Size)
 	x.log.setUnfetchedEntries(x.ids.GetEnd(), x.frozenHead.Size)
 	return nil
 }
@@ -87,6 +90,7 @@ func (x *requestIndex) closeIndexes() (err error) {
 func (x *requestIndex) freezeIndex() error {
 	x.insertMutex.Lock()
 	defer x.insertMutex.Unlock()
+	x.settledSize.Store(x.frozenHead.Size)
 	x.frozenHead = x.getIndexTreeHead()
 	x.getLiveIndex().RecordTreeHead(x.frozenHead)
 	return x.getLiveIndex().Freeze()

@@ -35,7 +35,12 @@ type ProbeState struct {
 	NeedsRemoteEntries bool
 	// OldChunkCount is the number of chunks with an old match. It is 0 before block version 5.
 	OldChunkCount int
-	// OldPositions has, in no order, the IDs with an old match or with a candidate that must be fetched.
+	// ScatteredChunkCount is the number of chunks with a match if that is more than consecutive entries for all IDs
+	// would need, and otherwise 0. It omits the newest entries, which a leader's search may not have covered.
+	// MayBeScattered includes them, so it is true at the leader if any voter's count is positive.
+	ScatteredChunkCount int
+	MayBeScattered      bool
+	// OldPositions has, in no order, the IDs with an old or scattered match, or with a candidate that must be fetched.
 	OldPositions []int
 }
 
@@ -62,10 +67,21 @@ func (x *requestIndex) InspectProbe(probe *Probe, notAfterMS uint64) (state Prob
 	if x.canonicalKeysBegin.Load() == 0 {
 		return state
 	}
-	var oldChunks []uint64
+	isOld := func(match Match) bool {
+		_, timestampMS, _ := receipt.ParseEntryHeader(match.Entry)
+		return timestampMS+uint64(OldEntryAge.Milliseconds()) < notAfterMS
+	}
+	settledSize := x.settledSize.Load()
+	isSettled := func(match Match) bool { return match.Index < settledSize }
+	state.OldChunkCount = countChunks(found.matches, isOld)
+	maxChunkCount := 1 + (len(probe.ids)+fanOut-2)/fanOut
+	state.MayBeScattered = countChunks(found.matches, func(Match) bool { return true }) > maxChunkCount
+	if count := countChunks(found.matches, isSettled); count > maxChunkCount {
+		state.ScatteredChunkCount = count
+	}
 	for _, match := range found.matches {
-		if _, timestampMS, _ := receipt.ParseEntryHeader(match.Entry); timestampMS+uint64(OldEntryAge.Milliseconds()) < notAfterMS {
-			oldChunks, state.OldPositions = append(oldChunks, match.Index/fanOut), append(state.OldPositions, probe.getIDPosition(match.Position))
+		if isOld(match) || state.ScatteredChunkCount > 0 && isSettled(match) {
+			state.OldPositions = append(state.OldPositions, probe.getIDPosition(match.Position))
 		}
 	}
 	for _, candidate := range found.candidates {
@@ -73,9 +89,19 @@ func (x *requestIndex) InspectProbe(probe *Probe, notAfterMS uint64) (state Prob
 			state.OldPositions = append(state.OldPositions, probe.getIDPosition(candidate.Position))
 		}
 	}
-	slices.Sort(oldChunks)
-	state.OldChunkCount = len(slices.Compact(oldChunks))
 	return state
+}
+
+// countChunks returns the number of distinct chunks of the matches that isCounted selects.
+func countChunks(matches []Match, isCounted func(Match) bool) int {
+	var numbers []uint64
+	for _, match := range matches {
+		if isCounted(match) {
+			numbers = append(numbers, match.Index/fanOut)
+		}
+	}
+	slices.Sort(numbers)
+	return len(slices.Compact(numbers))
 }
 
 // AddAnswer takes an answer that three peers have given to the question that InspectProbe has described.

@@ -326,6 +326,33 @@ func TestOldChunksAreCountedAtTheEnvelopesExpiry(t *testing.T) {
 	}
 }
 
+func TestOnlySettledChunksCountAsScattered(t *testing.T) {
+	f := newJoinerFixture(t)
+	inspect := func(ids ...string) ProbeState {
+		probe := f.peer.ProbeRequests(convertIDs(ids...))
+		assert.RequireValue(f.peer.ResolveProbe(probe))
+		return f.peer.InspectProbe(probe, 0)
+	}
+	scattered := []string{"unused", "id-0", "id-100", "id-200"}
+	for snapshotCount, expectedCount := range []int{0, 0, 3} {
+		if state := inspect(scattered...); !state.MayBeScattered || state.ScatteredChunkCount != expectedCount || len(state.OldPositions) != expectedCount {
+			t.Errorf("after %d snapshots the state is %+v, expected MayBeScattered and %d chunks and positions", snapshotCount, state, expectedCount)
+		}
+		assert.RequireNoError(t, f.peer.freezeIndex())
+	}
+	for idCount := 1; idCount <= 3*fanOut; idCount++ {
+		for first := range fanOut {
+			var ids []string
+			for number := first; number < first+idCount; number++ {
+				ids = append(ids, fmt.Sprint("id-", number))
+			}
+			if state := inspect(ids...); state.MayBeScattered || state.ScatteredChunkCount > 0 {
+				t.Fatalf("%d consecutive entries from %d give the state %+v, expected nothing scattered", idCount, first, state)
+			}
+		}
+	}
+}
+
 func FuzzDecodeResolutions(f *testing.F) {
 	f.Add(encodeResolutions(protocol.Digest{}, []Resolution{{TreeSize: 9, Indexes: []uint64{1, 8}}, {Digest: protocol.Digest{1}, RestsOnAnswers: true}}))
 	f.Fuzz(func(t *testing.T, record []byte) {

@@ -1,13 +1,11 @@
 package consensus
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/test/suite"
 )
 
 // startJoiners restarts the parties as joiners.
@@ -212,10 +210,43 @@ func TestScatteredRetriesBesideAJoinerKeepPromisedLatency(t *testing.T) {
 	for delay := time.Duration(0); delay < 4*time.Second; delay += 100 * time.Millisecond {
 		s.scheduleAction(delay, func() { s.submitRetries("faulty", 0, 7).recentChunkCount = 2048 })
 	}
-	suite.ExpectFailure(t, suite.KnownBug{Name: "joiner-scattered-retries"}, func() error {
-		if p99 := getP99(measureLatencies(t, s, 4*time.Second)); p99 >= promisedLatency {
-			return fmt.Errorf("p99 is %s, expected under %s", p99, promisedLatency)
-		}
-		return nil
+	p99 := getP99(measureLatencies(t, s, 4*time.Second))
+	t.Logf("p99 is %s", p99)
+	if p99 >= promisedLatency {
+		t.Errorf("p99 is %s, expected under %s", p99, promisedLatency)
+	}
+}
+
+// The leader sees no joiner. If it proposed the retries early, each later block would wait for the voters' pacers.
+func TestFalseJoinerDelaysOnlyScatteredEnvelopes(t *testing.T) {
+	t.Parallel()
+	s := startCluster(t, 30*time.Millisecond)
+	forEachHost(s, selectParties(s, 3), func(h *simHost) {
+		h.resolver.claimsToBeJoinerAt, h.resolver.acknowledges = selectParties(s, 1, 2, 4, 5, 6), selectParties(s, 0)
 	})
+	measureLatencies(t, s, 3*time.Second)
+	healthy, term := getP99(measureLatencies(t, s, time.Second)), s.checker.counts.terms
+	retry := s.submitRetries("submitter", 0, 7)
+	retry.recentChunkCount = 2048
+	p99 := getP99(measureLatencies(t, s, 3*time.Second))
+	if limit := healthy + 10*time.Millisecond; p99 > limit || s.checker.counts.terms > term {
+		t.Errorf("p99 is %s after %d changes of the term, expected at most %s and none", p99, s.checker.counts.terms-term, limit)
+	}
+	if retry.finalizedAt[getLeaders(s)[0].index] == 0 {
+		t.Error("the scattered envelope is not ordered after the wait for its chunks")
+	}
+}
+
+func TestScatteredEnvelopeWaitsOnlyUntilTheJoinerHasItsChunks(t *testing.T) {
+	t.Parallel()
+	s := startCluster(t, 30*time.Millisecond)
+	startJoiners(t, s, selectParties(s, 1))
+	forEachHost(s, selectParties(s, 3, 4), (*simHost).simulateCrash)
+	measureLatencies(t, s, 3*time.Second)
+	retry := s.submitRetries("submitter", 0, 7)
+	retry.recentChunkCount = 2048
+	limit := 2048*linkTimePerChunk + 300*time.Millisecond
+	if !s.runUntil(limit, func() bool { return retry.finalizedAt[getLeaders(s)[0].index] != 0 }) {
+		t.Errorf("the scattered envelope is not ordered within %s", limit)
+	}
 }

@@ -266,7 +266,7 @@ func (h *simHost) takeConsensusOutput() {
 		status := h.core.GetStatus()
 		h.pool.SetNetwork(mempool.Network{
 			RoundTrip: status.RoundTrip, Reachable: status.Reachable, IsBehind: !status.CaughtUp, IsLeader: status.Leader == h.id,
-			IsNeeded: !h.isQuorumAhead(),
+			IsNeeded: !h.isQuorumAhead(), Joiners: h.listJoiners(),
 		})
 	}
 	pending := simOutput{output, len(h.chain), h.core.recovery.rejoined}

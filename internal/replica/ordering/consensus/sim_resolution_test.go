@@ -37,6 +37,8 @@ type simResolver struct {
 	answerDelay  time.Duration
 	// ignoresAge makes the host treat an old envelope like any other.
 	ignoresAge bool
+	// claimsToBeJoinerAt are the parties whose heartbeats from this host falsely say that it is a joiner.
+	claimsToBeJoinerAt protocol.PartySet
 	// acknowledges, unless it is 0, holds the only parties that get this host's acknowledgements.
 	acknowledges protocol.PartySet
 	// held has the indexes of the envelopes whose entries the host has fetched. It is durable.
@@ -62,6 +64,25 @@ func (e *simEnvelope) listMatches(prefixSize uint64) []uint64 {
 	return e.matchIndexes[:count]
 }
 
+// getResolution returns what a host finds once it has the entries. An envelope with recent chunks is scattered.
+func (e *simEnvelope) getResolution() mempool.Resolution {
+	resolution := mempool.Resolution{OldChunkCount: e.oldChunkCount, MayBeScattered: e.recentChunkCount > 0}
+	if resolution.MayBeScattered {
+		resolution.ScatteredChunkCount = e.oldChunkCount + e.recentChunkCount
+	}
+	return resolution
+}
+
+// listJoiners models the heartbeats.
+func (h *simHost) listJoiners() (joiners protocol.PartySet) {
+	for _, peer := range h.sim.hosts {
+		if peer.id != h.id && (peer.resolver.prefixSize > 0 || peer.resolver.claimsToBeJoinerAt.Contains(h.id)) {
+			joiners = joiners.With(peer.id)
+		}
+	}
+	return joiners
+}
+
 // inspectEnvelope returns the result of the search on the host's own disk.
 func (h *simHost) inspectEnvelope(digest protocol.Digest) mempool.Resolution {
 	r, index := &h.resolver, getEnvelopeIndex(digest)
@@ -74,7 +95,7 @@ func (h *simHost) inspectEnvelope(digest protocol.Digest) mempool.Resolution {
 	case envelope.oldChunkCount > 0 && r.archive != chunksAreLocal && !r.held[index]:
 		return mempool.Resolution{NeedsEntries: true}
 	}
-	return mempool.Resolution{OldChunkCount: envelope.oldChunkCount}
+	return envelope.getResolution()
 }
 
 // startTask is called for each envelope that the mempool has taken.
@@ -94,7 +115,7 @@ func (h *simHost) isResolved(digest protocol.Digest) bool {
 func (h *simHost) finishTask(index int) {
 	envelope := h.sim.envelopes[index]
 	h.resolver.held[index], h.resolver.tasks[index].isResolved = true, true
-	h.pool.UpdateResolution(envelope.Digest, mempool.Resolution{OldChunkCount: envelope.oldChunkCount})
+	h.pool.UpdateResolution(envelope.Digest, envelope.getResolution())
 }
 
 func (h *simHost) fetchFromArchive(index int) {

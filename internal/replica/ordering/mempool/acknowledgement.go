@@ -25,7 +25,7 @@ func (e *entry) addHolder(holder protocol.PartyID, isProvisional bool, now insta
 // acknowledgeIfDue is called for a held entry that has been spooled or resolved.
 func (c *Core) acknowledgeIfDue(target *entry) {
 	if target.isPending() && target.isSpooled && target.isResolved && !target.acknowledged.Contains(c.self) {
-		c.sendAcknowledgement(target, target.oldChunkCount > 0 && !target.mayEndWait(c.self))
+		c.sendAcknowledgement(target, !c.mayEndWait(target))
 	}
 }
 

@@ -97,7 +97,7 @@ func (c *Core) checkAcceptance(target *entry, envelope *protocol.Envelope, sourc
 		return errShortLived
 	case c.quotas.effects[effect{source, verification.EffectKey}] && !target.hasHonestHolder():
 		return errCopy
-	case !c.quotas.hasRoom(envelope, verification.Resolution.isOld(), target):
+	case !c.quotas.hasRoom(envelope, c.isOld(verification.Resolution), target):
 		return ErrFull
 	}
 	return nil
@@ -135,7 +135,7 @@ func (c *Core) Restore(envelope *protocol.Envelope, resolution Resolution) bool 
 
 func (c *Core) holdEnvelope(target *entry, envelope *protocol.Envelope, source protocol.PartyID, effectKey string, resolution Resolution) {
 	target.envelope, target.size, target.source, target.acceptedAt = envelope, len(envelope.Bytes), source, c.now
-	c.quotas.chargeEntry(target, resolution.isOld(), effectKey)
+	c.quotas.chargeEntry(target, c.isOld(resolution), effectKey)
 	c.setResolution(target, resolution)
 	c.activations.recordEnvelope(envelope)
 	target.isLate = source != Direct || c.now > target.createdAt+c.getGracePeriod()

@@ -91,6 +91,8 @@ type Network struct {
 	IsNeeded bool
 	// IsLeader makes this party fetch without waiting for a direct copy.
 	IsLeader bool
+	// Joiners are the peers whose last heartbeat said that they lack a prefix of the log.
+	Joiners protocol.PartySet
 }
 
 // entry is the knowledge of one digest that is not yet applied. Without envelope
@@ -121,8 +123,8 @@ type entry struct {
 	// the envelope is held too, and pacedAt when the pacer got it. Each is never until then.
 	quorumAt, readyAt, pacedAt instant
 	// inquiry is nil unless the peers are being asked for the envelope's matches.
-	inquiry       *inquiry
-	oldChunkCount int
+	inquiry    *inquiry
+	resolution Resolution
 
 	isSpooled, isAnswered, isResolved                            bool
 	isVerifying, isProposed, isProven, isMissingReady, isRemoved bool

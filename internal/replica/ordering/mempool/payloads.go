@@ -73,7 +73,7 @@ func (c *Core) isValidOnAllClocks(envelope *protocol.Envelope) bool {
 }
 
 // listProposable returns the envelopes that a child of ancestors may have at timestampMS:
-// first the ready ones, then the direct ones that are resolved and not old, within their budget. byteLimit is the
+// first the ready ones, then the direct ones that are resolved and neither old nor scattered, within their budget. byteLimit is the
 // size for that block.
 func (c *Core) listProposable(ancestors []*protocol.Block, timestampMS uint64) (proposable []candidate, byteLimit int) {
 	included := c.getBranch(ancestors).included
@@ -91,7 +91,7 @@ func (c *Core) listProposable(ancestors []*protocol.Block, timestampMS uint64) (
 			}
 		case included[target.digest]:
 			unacknowledgedBytes += target.size
-		case !target.isResolved || target.oldChunkCount > 0 || slices.Contains(overdue, target.account):
+		case !target.isResolved || target.resolution.OldChunkCount > 0 || target.resolution.MayBeScattered || slices.Contains(overdue, target.account):
 		case c.now > target.acceptedAt+overdueGracePeriods*c.getGracePeriod():
 			overdue = append(overdue, target.account)
 		case target.source == Direct && target.envelope.Kind.HasSubmitter() && c.now >= target.account.penalizedUntil &&

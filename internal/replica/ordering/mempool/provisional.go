@@ -8,9 +8,10 @@ import (
 
 // The acknowledgement of an old envelope is provisional at first. It tells the peers to fetch the
 // envelope and its old chunks, but counts neither towards readiness nor for this party's vote. So a party
-// with a slow archive has those chunks before a block needs them, whatever the leader does.
+// with a slow archive has those chunks before a block needs them, whatever the leader does. A joiner
+// may lack any chunk, so a scattered envelope waits for the joiners in the same way.
 //
-// The acknowledgement becomes final once all seven parties hold the chunks, once this party has waited
+// The acknowledgement becomes final once the awaited parties hold the chunks, once this party has waited
 // for them, or once three have sent a final one, of which one is honest. The last rule makes an envelope
 // that is ready at one honest party ready at all, however their waits differ.
 
@@ -33,9 +34,29 @@ type pacer struct {
 // getFinalHolders returns the parties whose acknowledgement is not provisional.
 func (e *entry) getFinalHolders() protocol.PartySet { return e.acknowledged &^ e.provisional }
 
-// mayEndWait reports whether the acknowledgement of an old envelope can be final without the pacer.
-func (e *entry) mayEndWait(self protocol.PartyID) bool {
-	return e.acknowledged.With(self) == protocol.AllParties || e.getFinalHolders().Count() >= protocol.WeakQuorum
+// getAwaitedParties returns the parties that may have to fetch the chunks of an envelope.
+func (c *Core) getAwaitedParties(resolution Resolution) protocol.PartySet {
+	switch {
+	case resolution.OldChunkCount > 0:
+		return protocol.AllParties
+	case resolution.ScatteredChunkCount > 0:
+		return c.network.Joiners
+	}
+	return 0
+}
+
+// mayEndWait reports whether this party's acknowledgement can be final without the pacer.
+func (c *Core) mayEndWait(target *entry) bool {
+	return c.getAwaitedParties(target.resolution)&^target.acknowledged.With(c.self) == 0 || target.getFinalHolders().Count() >= protocol.WeakQuorum
+}
+
+// getChunkFetchTime returns the time that the pacer gives the awaited parties for the chunks of target.
+func (c *Core) getChunkFetchTime(target *entry) time.Duration {
+	chunkCount := target.resolution.OldChunkCount
+	if c.network.Joiners != 0 {
+		chunkCount = max(chunkCount, target.resolution.ScatteredChunkCount)
+	}
+	return time.Duration(chunkCount) * timePerOldChunk
 }
 
 func (c *Core) isProvisional(target *entry) bool {
@@ -54,7 +75,7 @@ func (c *Core) IsHeldBack(digest protocol.Digest) bool {
 func (c *Core) updateProvisional(target *entry) {
 	switch {
 	case !c.isProvisional(target):
-	case target.mayEndWait(c.self):
+	case c.mayEndWait(target):
 		c.sendAcknowledgement(target, false)
 	case target.acknowledged.Count() >= protocol.Quorum && target.pacedAt == never:
 		if len(target.account.waiting) == 0 {
@@ -78,7 +99,7 @@ func (c *Core) advancePacer() {
 		if p.current = c.takeWaiting(); p.current == nil {
 			return
 		}
-		p.dueAt = max(freeAt, p.current.pacedAt+provisionalGracePeriods*c.getGracePeriod()) + time.Duration(p.current.oldChunkCount)*timePerOldChunk
+		p.dueAt = max(freeAt, p.current.pacedAt+provisionalGracePeriods*c.getGracePeriod()) + c.getChunkFetchTime(p.current)
 	}
 }
 

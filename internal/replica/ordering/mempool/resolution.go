@@ -22,13 +22,19 @@ type Resolution struct {
 	NeedsEntries bool
 	// OldChunkCount is the number of old chunks among the matches, if the envelope is resolved.
 	OldChunkCount int
+	// ScatteredChunkCount is the number of all their chunks if that is large for the envelope's size, and otherwise 0.
+	ScatteredChunkCount int
+	// MayBeScattered is true if ScatteredChunkCount can be positive at any party.
+	MayBeScattered bool
 }
 
 // IsResolved reports whether the host needs no call of UpdateResolution.
 func (r Resolution) IsResolved() bool { return r.Question == nil && !r.NeedsEntries }
 
 // isOld reports whether the envelope may wait for longer than its submitter's others.
-func (r Resolution) isOld() bool { return r.NeedsEntries || r.OldChunkCount > 0 }
+func (c *Core) isOld(resolution Resolution) bool {
+	return resolution.NeedsEntries || c.getAwaitedParties(resolution) != 0
+}
 
 // Supply tells the host that a further peer may hold the entries which an envelope needs.
 type Supply struct {
@@ -53,7 +59,7 @@ func (c *Core) SetMinPeerCount(peerCount int) { c.minPeerCount = peerCount }
 func (c *Core) trustsAnswers() bool { return c.everConnected.Count() >= c.minPeerCount }
 
 func (c *Core) setResolution(target *entry, resolution Resolution) {
-	target.isResolved, target.oldChunkCount, target.inquiry = resolution.IsResolved(), resolution.OldChunkCount, nil
+	target.isResolved, target.resolution, target.inquiry = resolution.IsResolved(), resolution, nil
 	if resolution.Question != nil {
 		target.inquiry = &inquiry{tally: matches.NewTally(*resolution.Question), retryAt: c.now + c.getQueryTimeout()}
 		c.inquiries, c.inquiryRetryAt = append(c.inquiries, target), min(c.inquiryRetryAt, target.inquiry.retryAt)
