@@ -113,7 +113,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The p99 fsync on {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
-          runbook: sizing
+          runbook: high-latency
       - alert: CustodyDiskFilling
         expr: predict_linear(custody_storage_free_bytes[1d], 30 * 86400) < 0 and custody_storage_free_bytes offset 1d
         for: 1h
@@ -134,7 +134,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The merges of the request ID index of {{ $labels.instance }} do not keep its filters within their memory, so a fresh ID can cost several disk reads."
-          runbook: sizing
+          runbook: high-latency
       - alert: CustodyStoreIncomplete
         expr: custody_storage_complete == 0
         for: 5m
@@ -178,7 +178,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The p99 latency at {{ $labels.instance }} is {{ $value | humanizeDuration }}."
-          runbook: sizing
+          runbook: high-latency
       - alert: CustodyRequestsUnanswered
         # increase() misses a first burst of errors, which creates the series.
         expr: >-

@@ -165,7 +165,7 @@ tests:
         eval_time: 35m
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
-            exp_annotations: {summary: "The p99 fsync on a takes 1s.", runbook: sizing}
+            exp_annotations: {summary: "The p99 fsync on a takes 1s.", runbook: high-latency}
   - interval: 1m
     input_series:
       - {series: 'custody_ready{instance="a"}', values: 1x20 0x30}
@@ -188,7 +188,7 @@ tests:
         eval_time: 23m
         exp_alerts:
           - exp_labels: {instance: a, severity: critical}
-            exp_annotations: {summary: "The p99 latency at a is 2.56s.", runbook: sizing}
+            exp_annotations: {summary: "The p99 latency at a is 2.56s.", runbook: high-latency}
   - interval: 1m
     input_series:
       - {series: 'custody_client_errors_total{instance="a", code="unavailable"}', values: _x21 500x30}
@@ -288,7 +288,7 @@ tests:
         eval_time: 75m
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
-            exp_annotations: {summary: "The merges of the request ID index of a do not keep its filters within their memory, so a fresh ID can cost several disk reads.", runbook: sizing}
+            exp_annotations: {summary: "The merges of the request ID index of a do not keep its filters within their memory, so a fresh ID can cost several disk reads.", runbook: high-latency}
   - interval: 1m
     input_series:
       - {series: 'custody_rules_version{instance="a"}', values: 4x20 5x30}

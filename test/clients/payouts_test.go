@@ -19,7 +19,7 @@ import (
 	"github.com/purlane/custody/test/cluster"
 )
 
-// testPayoutCommands follows docs/signing-payouts.md and docs/banks.md, through a
+// testPayoutCommands follows docs/signing-files.md and docs/banks.md, through a
 // proxy whose body limit admits one request.
 func testPayoutCommands(t *testing.T, manifest *devnet.Manifest) {
 	directory, gateway := t.TempDir(), httputil.NewSingleHostReverseProxy(assert.RequireValue(url.Parse(manifest.Gateway.URL)))

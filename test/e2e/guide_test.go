@@ -18,12 +18,30 @@ import (
 	"github.com/purlane/custody/test/suite"
 )
 
-// listShellBlocks returns the content of each sh block of a page.
-func listShellBlocks(page string) (blocks []string) {
-	for _, block := range regexp.MustCompile("(?ms)^```sh\n(.*?)^```$").FindAllStringSubmatch(page, -1) {
-		blocks = append(blocks, block[1])
+// A codeBlock is a fenced block of a page, without the indentation that it has in a list.
+type codeBlock struct {
+	language string
+	content  string
+}
+
+var codeBlockPattern = regexp.MustCompile("(?ms)^( *)```(\\w*)\n(.*?)^ *```$")
+
+func listCodeBlocks(page string) (blocks []codeBlock) {
+	for _, match := range codeBlockPattern.FindAllStringSubmatch(page, -1) {
+		content := regexp.MustCompile("(?m)^"+match[1]).ReplaceAllString(match[3], "")
+		blocks = append(blocks, codeBlock{language: match[2], content: content})
 	}
 	return blocks
+}
+
+// listShellBlocks returns the content of each sh block of a page.
+func listShellBlocks(page string) (contents []string) {
+	for _, block := range listCodeBlocks(page) {
+		if block.language == "sh" {
+			contents = append(contents, block.content)
+		}
+	}
+	return contents
 }
 
 // TestOperatorGuide runs the sh blocks of docs/operations.md in one shell.

@@ -11,7 +11,7 @@ import (
 	"github.com/purlane/custody/test/cluster"
 )
 
-// This test follows docs/merchant-keys.md.
+// This test uses a namespace as the platform, its bank and its merchants do.
 func TestNewKeyIsPaidMonitoredAndReconciledByItsNamespace(t *testing.T) {
 	const namespace = devnet.NamespacePrefix + "*"
 	p := startPlatformWithOptions(t, devnet.Options{KeyCount: 1, DerivedKeyCount: new(2)})

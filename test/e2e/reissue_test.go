@@ -142,7 +142,7 @@ func divertPayout(payout receipt.Payout) receipt.Payout {
 	return payout
 }
 
-// The reissue rules in docs/signing-payouts.md that need no void.
+// The reissue rules in docs/backend.md and docs/runbook.md that need no void.
 func TestReissueTablePaysEachDebtOnce(t *testing.T) {
 	p := startPlatform(t)
 	p.addDebt("unsent", "A")

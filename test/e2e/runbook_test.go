@@ -60,7 +60,7 @@ func TestRunbookProcedures(t *testing.T) {
 	guide := listShellBlocks(readRepositoryFile(t, "docs/operations.md"))
 	script := strings.Join(guide[:len(guide)-1], "") + checkPartiesFunction + buildRebootFunction(t)
 	_, changes, _ := strings.Cut(readRepositoryFile(t, "docs/runbook.md"), "\n## Changing secrets and members\n")
-	sections := strings.Split(changes, "\n### ")
+	sections := regexp.MustCompile(`\n###? `).Split(changes, -1)
 	script += strings.Join(listShellBlocks(sections[0]+sections[1]), "")
 	procedureCount := 0
 	for round := range 2 {

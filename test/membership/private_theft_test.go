@@ -19,7 +19,7 @@ import (
 )
 
 // TestStolenKeyProcedurePaysEachPrivateDebtOnce follows "A stolen submitter key" in docs/runbook.md and
-// "A taken ID" in docs/signing-payouts.md. The thief has the gateway's token, and the platform loses receipts.
+// its section "A taken ID". The thief has the gateway's token, and the platform loses receipts.
 func TestStolenKeyProcedurePaysEachPrivateDebtOnce(t *testing.T) {
 	suite.RequireFull(t)
 	cluster.RunInParallel(t)

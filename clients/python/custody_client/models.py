@@ -44,7 +44,7 @@ class OptionalPayoutFields(TypedDict, total=False):
 
 
 class Payout(OptionalPayoutFields):
-    """A private payout. docs/private-payouts.md has the rules of its fields.
+    """A private payout. docs/reference/private-payouts.md has the rules of its fields.
 
     request_id is the payout's permanent ID. Store it before the first call, and use it for every retry.
     amount is a decimal such as "12.50". It is a string, because a float could be rounded.

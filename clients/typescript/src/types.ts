@@ -6,7 +6,7 @@ type OptionalField =
   | "purpose" | "category_purpose" | "service_level" | "local_instrument" | "charge_bearer"
   | `${"debtor" | "beneficiary"}_${AddressPart | "ultimate_name"}`;
 
-/** The fields of a private payout. docs/private-payouts.md has their rules. */
+/** The fields of a private payout. docs/reference/private-payouts.md has their rules. */
 export interface Payout extends Partial<Record<OptionalField, string | null>> {
   /** The payout's permanent ID. Store it before the first call, and use it for every retry. */
   request_id: string;
