@@ -106,7 +106,7 @@ func (r *run) starveHosts() {
 		party, random := r.GetParty(id), rand.New(rand.NewPCG(1, uint64(id)))
 		hosts.Go(func() {
 			for ctx.Err() == nil {
-				for _, sendSignal := range []func() error{party.Pause, party.Resume} {
+				for _, sendSignal := range []func() error{party.StartPause, party.Resume} {
 					_ = wait.SleepFor(ctx, time.Duration(random.Int64N(int64(time.Second))))
 					if err := sendSignal(); err != nil {
 						r.t.Error(err)

@@ -112,7 +112,7 @@ func (r *run) pauseInTurn(selectNext func(paused protocol.PartySet) protocol.Par
 		}
 	}
 	paused := r.fetchLeaderPair()
-	signalParties(paused, (*devnet.Party).Pause)
+	signalParties(paused, (*devnet.Party).StartPause)
 	changer.Go(func() {
 		random := rand.New(rand.NewPCG(1, 2))
 		lastTerm := consensus.GetTerm(r.viewAtOnset)
@@ -126,7 +126,7 @@ func (r *run) pauseInTurn(selectNext func(paused protocol.PartySet) protocol.Par
 				pairChangeCount.Add(1)
 			}
 			signalParties(paused&^next, (*devnet.Party).Resume)
-			signalParties(next, (*devnet.Party).Pause)
+			signalParties(next, (*devnet.Party).StartPause)
 			paused = next
 		}
 		signalParties(paused, (*devnet.Party).Resume)

@@ -79,7 +79,7 @@ func (r *run) runSchedule(name string, length time.Duration) {
 func (r *run) applyAction(id protocol.PartyID, action schedule.Action) {
 	switch party := r.GetParty(id); action {
 	case schedule.Pause:
-		cluster.RequireNoError(r.t, party.Pause())
+		cluster.RequireNoError(r.t, party.StartPause())
 	case schedule.Resume:
 		cluster.RequireNoError(r.t, party.Resume())
 	case schedule.Kill:

@@ -1,7 +1,10 @@
 package devnet
 
 import (
+	"errors"
+	"fmt"
 	"net"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -73,8 +76,12 @@ func TestStopEndsPausedProcess(t *testing.T) {
 	if process.Start() == nil {
 		t.Error("a running process was started again")
 	}
-	if err := process.Pause(); err != nil {
+	// A second Pause must not wait for another stop.
+	if err := errors.Join(process.Pause(), process.Pause()); err != nil {
 		t.Fatal(err)
+	}
+	if status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", process.GetPID())); err == nil && !strings.Contains(string(status), "T (stopped)") {
+		t.Errorf("Pause returned before the process had stopped:\n%s", status)
 	}
 	if err := process.Stop(); process.IsRunning() || err == nil || !strings.Contains(err.Error(), "signal: terminated") {
 		t.Errorf("Stop returned %v, expected the exit by SIGTERM", err)

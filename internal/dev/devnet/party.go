@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strconv"
+	"syscall"
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/operator/setup"
@@ -43,8 +44,15 @@ func (p *Party) Kill() {
 	}
 }
 
-// Pause pauses all of the party's processes.
-func (p *Party) Pause() error { return p.applyToProcesses((*Process).Pause) }
+// Pause returns once all of the party's processes have stopped.
+func (p *Party) Pause() error {
+	return errors.Join(p.StartPause(), p.applyToProcesses((*Process).Pause))
+}
+
+// StartPause is Pause without the wait, for a caller that must keep to a schedule.
+func (p *Party) StartPause() error {
+	return p.applyToProcesses(func(process *Process) error { return process.sendSignal(syscall.SIGSTOP) })
+}
 
 // Resume resumes all of the party's processes.
 func (p *Party) Resume() error { return p.applyToProcesses((*Process).Resume) }

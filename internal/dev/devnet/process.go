@@ -145,8 +145,14 @@ func (p *Process) Restart() error {
 	return p.Start()
 }
 
-// Pause sends SIGSTOP.
-func (p *Process) Pause() error { return p.sendSignal(syscall.SIGSTOP) }
+// Pause sends SIGSTOP, and returns once the process has stopped. Until the thread that
+// receives the signal is scheduled, the other threads still serve and write.
+func (p *Process) Pause() error {
+	if err := p.sendSignal(syscall.SIGSTOP); err != nil {
+		return err
+	}
+	return waitUntilStopped(p.GetPID())
+}
 
 // Resume sends SIGCONT.
 func (p *Process) Resume() error { return p.sendSignal(syscall.SIGCONT) }
