@@ -19,10 +19,10 @@ const (
 )
 
 // dispatchCatchUp starts the fetches of headers and ranges that are due.
-func (h *Host) dispatchCatchUp(isCoreBlocked bool) {
+func (h *Host) dispatchCatchUp(needsSync bool) {
 	l := &h.loop
 	chainHeight, hasRoom := l.pool.GetChainStatus()
-	if hasRoom && !l.isFetchingHeaders && (isCoreBlocked || l.hasHeaderBacklog || l.deliveredHeight > chainHeight) {
+	if hasRoom && !l.isFetchingHeaders && (needsSync || l.hasHeaderBacklog || l.deliveredHeight > chainHeight) {
 		l.isFetchingHeaders = true
 		h.headerRequests <- chainHeight + 1
 	}

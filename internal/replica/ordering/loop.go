@@ -125,7 +125,7 @@ func (h *Host) dispatchOutputs(ctx context.Context, now time.Time) time.Time {
 		l.pool.AddFinalized(output.Finalized)
 	}
 	h.publishStatus(now)
-	h.dispatchCatchUp(output.NeedsSync)
+	h.dispatchCatchUp(output.NeedsSync || output.MayNeedSync)
 
 	poolOutput := l.pool.TakeOutput()
 	h.dispatchResolution(ctx, poolOutput.Supplies)

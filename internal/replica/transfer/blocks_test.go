@@ -120,6 +120,18 @@ func TestOneServerWithTheDataSuffices(t *testing.T) {
 	readChain(t, client, identities.Genesis, chain)
 }
 
+// The envelopes of a finalized block may be only in spools, and the mempool asks for them once the range has failed.
+func TestRangeThatFourPeersLackDoesNotWaitForSilentOnes(t *testing.T) {
+	chain := new(testChain).appendBlocks(identities.Genesis, "genuine", 1, 1, 1)
+	client := startClient(t, identities.Genesis, func(party protocol.PartyID, conn *transport.Conn) {
+		serveAltered(conn, new(testChain), func(*wire.StoreResponse) bool { return party > protocol.MaxFaulty })
+	})
+	locations := []protocol.EnvelopeLocation{{Height: 1, EnvelopeRef: chain.blocks[0].Block.Envelopes[0]}}
+	if _, err := client.FetchEnvelopes(t.Context(), locations); !errors.Is(err, ErrUnavailable) {
+		t.Fatalf("the fetch returned %v, expected %v", err, ErrUnavailable)
+	}
+}
+
 func TestResponseContinuesToTheNextCertificate(t *testing.T) {
 	chain := new(testChain).appendBlocks(identities.Genesis, "genuine", 3*headersPerResponse, 0, 3*headersPerResponse)
 	client := startClient(t, identities.Genesis, func(_ protocol.PartyID, conn *transport.Conn) { serveStore(conn, chain) })

@@ -35,8 +35,10 @@ var ErrUnavailable = errors.New("no reachable party has the data")
 type completeness int
 
 const (
-	// absent says that the peer lacks the data, so that the next peer is asked.
+	// absent says that the peer lacks the data. It lowers the rank of the peer, and the next one is asked.
 	absent completeness = iota
+	// notStored is absent for blocks that may not exist yet, and keeps the rank of the peer.
+	notStored
 	// partial ends the fetch, but lowers the rank of the peer.
 	partial
 	complete
@@ -49,9 +51,9 @@ type fetch struct {
 	replies chan reply
 	// asked are the peers of the current round, and waiting those with an open request.
 	asked, waiting protocol.PartySet
-	// answered are the peers that have responded without success.
-	answered   protocol.PartySet
-	lastSentAt time.Time
+	// answered are the peers that have responded without success, and lacking those of them that sent no invalid data.
+	answered, lacking protocol.PartySet
+	lastSentAt        time.Time
 	// acceptsPending is true if a peer may answer the request from its archive.
 	acceptsPending bool
 	// polls is indexed by party. A peer whose response was pending stays in waiting, so it is hedged like a slow one.
@@ -61,7 +63,8 @@ type fetch struct {
 // fetchVerified sends request to the peerCount best peers, and returns once verify
 // has accepted a response. It hedges a slow request, and keeps that open too.
 // It returns ErrUnavailable when all connected peers have answered without success, and they
-// are at least four. Fewer are no working cluster, and may be only the faulty ones.
+// are at least four. Fewer are no working cluster, and may be only the faulty ones. Only a request for
+// records waits for the other two. A block that four peers lack is so recent that consensus and the mempool fetch it by digest.
 func (s *Service) fetchVerified(ctx context.Context, request *wire.StoreRequest, peerCount int, verify func(*wire.StoreResponse) (completeness, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
@@ -74,7 +77,7 @@ func (s *Service) fetchVerified(ctx context.Context, request *wire.StoreRequest,
 	for {
 		pollDelay := f.sendDuePolls()
 		delay, connected := f.sendDueRequests(peerCount)
-		if f.waiting == 0 && f.answered.Count() >= protocol.Quorum-1 {
+		if f.waiting == 0 && f.answered.Count() >= protocol.Quorum-1 || request.GetRecords() == nil && f.lacking.Count() >= protocol.Quorum-1 {
 			return ErrUnavailable
 		}
 		timer.Reset(min(delay, pollDelay))
@@ -94,24 +97,33 @@ func (s *Service) fetchVerified(ctx context.Context, request *wire.StoreRequest,
 				f.asked = f.asked.Without(received.party) // It is asked again once it has reconnected.
 				continue
 			}
-			if s.acceptResponse(received, verify) {
+			if f.acceptResponse(received, verify) {
 				f.recordOvertakenPolls(received.party)
 				return nil
 			}
-			f.answered = f.answered.With(received.party)
+			// The next peer replaces this one at once, also if this one was asked by a hedge.
+			peerCount = max(peerCount, f.waiting.Count()+1)
 		}
 	}
 }
 
-func (s *Service) acceptResponse(received reply, verify func(*wire.StoreResponse) (completeness, error)) bool {
+func (f *fetch) acceptResponse(received reply, verify func(*wire.StoreResponse) (completeness, error)) bool {
+	s := f.service
 	result, err := verify(received.response)
 	if err != nil {
 		s.logger.Warn("peer sent invalid stored data", "peer", received.party, "error", err)
 	}
-	if err != nil || result != complete {
+	if err != nil || result == absent || result == partial {
 		s.demotePeer(received.party, err != nil)
 	}
-	return err == nil && result != absent
+	if err == nil && (result == partial || result == complete) {
+		return true
+	}
+	f.answered = f.answered.With(received.party)
+	if err == nil {
+		f.lacking = f.lacking.With(received.party)
+	}
+	return false
 }
 
 // sendDueRequests returns the time until it must be called again, and a channel

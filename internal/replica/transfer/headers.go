@@ -83,7 +83,7 @@ func (r *HeaderReader) fetchRange(ctx context.Context, requested *wire.HeaderRan
 	err = r.service.fetchVerified(ctx, request, protocol.WeakQuorum, func(response *wire.StoreResponse) (completeness, error) {
 		blocks, byteCount, err := parseHeaders(response.Headers)
 		if err != nil || len(blocks) == 0 {
-			return absent, err
+			return notStored, err
 		}
 		if err := prove(blocks); err != nil {
 			return absent, err

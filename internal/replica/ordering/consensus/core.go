@@ -234,7 +234,7 @@ func (c *Core) TakeOutput() Output {
 	c.compactVoteLog()
 	output := c.output
 	output.Sequence, output.RequiredSequence = c.advanceSequences()
-	output.NeedsSync = c.chain.needsSync
+	output.NeedsSync, output.MayNeedSync = c.chain.needsSync, c.recovery.catchUpView == unknownView
 	output.Deadline = c.start.Add(c.deadline)
 	c.output = Output{}
 	return output

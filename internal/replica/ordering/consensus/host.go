@@ -100,6 +100,9 @@ type Output struct {
 	// connect to the chain. The host should fetch from peers' block stores and
 	// call NotifySynced.
 	NeedsSync bool
+	// MayNeedSync is true from a start or a long pause until the peers have reported.
+	// A host that already fetches then saves the round trips of the reports.
+	MayNeedSync bool
 	// Deadline is the time at which the host must call Wake.
 	Deadline time.Time
 }

@@ -273,7 +273,8 @@ func (h *simHost) takeConsensusOutput() {
 	h.waiting, h.unstorable = append(h.waiting, pending), append(h.unstorable, pending)
 	h.startWriting()
 	h.releaseBlocks()
-	if output.NeedsSync && !h.isSyncing {
+	// A directed test with an intercept decides what a recovering party learns.
+	if (output.NeedsSync || output.MayNeedSync && s.intercept == nil) && !h.isSyncing {
 		h.isSyncing = true
 		h.scheduleAction(4*s.network.delay+s.drawDuration(50*time.Millisecond), h.syncFromPeer)
 	}

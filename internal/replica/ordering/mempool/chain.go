@@ -27,9 +27,7 @@ type chain struct {
 	rangePosition int
 	// openRangeCount is the number of results of TakeRange without a ReturnRange.
 	openRangeCount int
-	// lastRangeDeadline ends the wait for every open range.
-	lastRangeDeadline instant
-	appliedTimeMS     uint64
+	appliedTimeMS  uint64
 	// applied keeps each applied envelope at least until block time passes its not_after.
 	applied      map[protocol.Digest]appliedEnvelope
 	appliedOrder []protocol.Digest

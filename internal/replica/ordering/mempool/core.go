@@ -176,6 +176,7 @@ type Core struct {
 	acknowledgedAt instant
 	// lateCopy is the last one, and finalizedCopy the last that a finalized block lacked.
 	lateCopy, finalizedCopy lateCopy
+	resends                 resendWait
 	// suspectedAt is the time of the last RecordSuspicion.
 	suspectedAt instant
 	// checkedProposals are the latest blocks of CheckPayload.
@@ -233,7 +234,15 @@ func (c *Core) SetTime(now time.Time) {
 }
 
 // SetNetwork replaces the knowledge of the other parties.
-func (c *Core) SetNetwork(network Network) { c.network = network }
+func (c *Core) SetNetwork(network Network) {
+	wasBehind := c.network.IsBehind
+	c.network = network
+	if network.IsBehind && !wasBehind {
+		c.resends.behindAt = c.now
+	} else if wasBehind && !network.IsBehind {
+		c.resends.startWait(c.now, c.getGracePeriod())
+	}
+}
 
 // TakePayloadChange reports whether the host must wake the consensus core.
 func (c *Core) TakePayloadChange() bool {

@@ -26,18 +26,25 @@ type fetchState struct {
 	asked, tried protocol.PartySet
 	// retryAt is the earliest time of the next query after a failed round.
 	retryAt instant
-	// rangeDeadline is the end of the wait for the range that has the envelope, or zero.
-	rangeDeadline instant
+	// isInRange is true from TakeRange until ReturnRange.
+	isInRange bool
 }
 
-// resetBackoff is called when the envelope gets its first honest holder. A repeated
-// query may be waiting for a faulty one with a long timeout, so the next one does not
-// wait for it.
+// needsRequest reports whether the envelope is neither held nor requested. No envelope
+// has two open requests, because a second copy delays all others on a full link.
+func (e *entry) needsRequest() bool {
+	return e.envelope == nil && !e.isVerifying && !e.fetch.isInFlight && !e.fetch.isInRange
+}
+
+// resetBackoff is called when the envelope gets its first honest holder. A repeated query may be
+// waiting for a faulty one with a long timeout, which becomes that of a first attempt.
 func (f *fetchState) resetBackoff() {
-	f.retryAt = 0
-	if f.attemptCount > 1 {
-		f.isInFlight, f.attemptCount = false, 1
-	}
+	f.retryAt, f.attemptCount = 0, min(f.attemptCount, 1)
+}
+
+// getBackoffShift applies to the timeout of the open query.
+func (f *fetchState) getBackoffShift() int {
+	return min((f.attemptCount-1)/protocol.WeakQuorum, maxBackoffShift)
 }
 
 // restartFetches ends the backoff of the envelopes that peer, which has just connected,
@@ -66,6 +73,7 @@ type lateCopy struct{ knownAt, arrivedAt instant }
 func (c *Core) recordDirectCopy(envelope *protocol.Envelope, target *entry) {
 	if target != nil {
 		c.lateCopy = lateCopy{target.createdAt, c.now}
+		c.resends.recordCopy(c.lateCopy, c.getGracePeriod())
 	} else if _, isApplied := c.chain.applied[envelope.Digest]; isApplied {
 		c.lateCopy = lateCopy{0, c.now}
 	}
@@ -91,9 +99,7 @@ func (c *Core) fetchMissing() {
 		c.expireQueries(id)
 	}
 	c.fetchFinalized()
-	// The pending envelopes follow the last range of a catch-up, because the next block needs them.
-	isFetchingPending := !c.network.IsBehind || c.chain.rangeHeight > c.chain.height
-	if isFetchingPending {
+	if !c.network.IsBehind && c.hasReached(c.resends.getDeadline()) {
 		c.fetchProposed()
 		c.fetchProven()
 		for id := protocol.PartyID(1); id.IsValid(); id++ {
@@ -128,12 +134,12 @@ func (c *Core) fetchFinalized() {
 }
 
 // listQueriedBlocks returns the incomplete blocks of the lookahead. While ranges are
-// open, it leaves to them the blocks beyond the head.
+// open, it leaves to them the blocks that they have not passed, and those beyond the head.
 func (c *Core) listQueriedBlocks() []queuedBlock {
 	queue, begin := c.chain.queue, c.chain.completeCount
 	end := begin
 	for ; end < len(queue) && c.isInLookahead(end); end++ {
-		if c.chain.openRangeCount > 0 && c.isBeyondHead(queue[end]) {
+		if c.chain.openRangeCount > 0 && (queue[end].Block.Height >= c.chain.rangeHeight || c.isBeyondHead(queue[end])) {
 			break
 		}
 	}
@@ -229,11 +235,7 @@ func (c *Core) fetchAcknowledged(holder protocol.PartyID) {
 }
 
 func (c *Core) isFetchDue(target *entry) bool {
-	if target.envelope != nil || target.isVerifying || target.fetch.isInFlight {
-		return false
-	}
-	rangeDeadline := min(target.fetch.rangeDeadline, c.chain.lastRangeDeadline)
-	return c.hasReached(max(c.getFetchTime(target), target.fetch.retryAt, rangeDeadline))
+	return target.needsRequest() && c.hasReached(max(c.getFetchTime(target), target.fetch.retryAt))
 }
 
 // getFetchTime returns the time until which a direct copy is still expected.

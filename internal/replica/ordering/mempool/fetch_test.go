@@ -292,6 +292,7 @@ func TestCatchUpFetchesOnlyFinalizedEnvelopesWithinTheLookahead(t *testing.T) {
 	requireEqual(t, "applied height", c.appliedHeights[7], MaxQueuedBlocks)
 	requireEqual(t, "answered queries", c.countQueries()-c.queryCounts[1]-c.queryCounts[2], MaxQueuedBlocks)
 	core.SetNetwork(Network{RoundTrip: roundTrip, Reachable: protocol.AllParties})
+	c.advanceTime(2 * grace) // The submitter does not resend it.
 	c.advanceTime(grace)
 	requireEqual(t, "ready parties", c.listReady(live), protocol.AllParties)
 }
@@ -417,6 +418,7 @@ func TestCatchUpFetchesOnlyFinalizedEnvelopesAtTheHead(t *testing.T) {
 	requireEqual(t, "applied height", c.appliedHeights[7], MaxQueuedBlocks)
 	requireEqual(t, "answered queries", c.countQueries()-c.queryCounts[1]-c.queryCounts[2], MaxQueuedBlocks)
 	core.SetNetwork(Network{RoundTrip: roundTrip, Reachable: protocol.AllParties})
+	c.advanceTime(2 * grace) // The submitter does not resend it.
 	c.advanceTime(grace)
 	requireEqual(t, "ready parties", c.listReady(live), protocol.AllParties)
 }

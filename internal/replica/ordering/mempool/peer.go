@@ -48,8 +48,7 @@ type openQuery struct {
 	cost   int
 	sentAt instant
 	// queuedBytes is the size of the answers that can arrive up to this query's.
-	queuedBytes  int
-	backoffShift int
+	queuedBytes int
 	// overtakenDeadline is never until another peer has answered a query that is no older.
 	overtakenDeadline instant
 }
@@ -69,7 +68,7 @@ func (c *Core) isAnswering(p *peer) bool { return c.now < p.answeredAt+c.getQuer
 // getQueryDeadline uses the current round trip, so that a query does not keep the
 // timeout of an estimate that has since been corrected.
 func (c *Core) getQueryDeadline(query openQuery) instant {
-	timeout := (c.getQueryTimeout() + time.Duration(query.queuedBytes)*timeoutPerByte) << query.backoffShift
+	timeout := (c.getQueryTimeout() + time.Duration(query.queuedBytes)*timeoutPerByte) << query.target.fetch.getBackoffShift()
 	return min(query.sentAt+timeout, query.overtakenDeadline)
 }
 
@@ -110,12 +109,12 @@ func (c *Core) sendQuery(target *entry) {
 	for id := range c.peers {
 		queuedBytes += min(c.peers[id].openBytes, p.openBytes)
 	}
-	query := openQuery{target, cost, c.now, queuedBytes, min(fetch.attemptCount/protocol.WeakQuorum, maxBackoffShift), never}
+	query := openQuery{target, cost, c.now, queuedBytes, never}
 	p.queries = append(p.queries, query)
 	p.unsent = append(p.unsent, Query{target.digest, target.height})
-	c.deadline = min(c.deadline, c.getQueryDeadline(query))
 	fetch.isInFlight, fetch.asked, fetch.tried = true, fetch.asked.With(source), fetch.tried.With(source)
 	fetch.attemptCount++
+	c.deadline = min(c.deadline, c.getQueryDeadline(query))
 }
 
 // chooseSource returns the best of the candidates that have room in their window, or
@@ -191,7 +190,7 @@ func (c *Core) markOvertaken(answered openQuery) {
 			continue
 		}
 		oldest := &p.queries[0]
-		if oldest.sentAt <= answered.sentAt && p.answeredAt < oldest.sentAt && oldest.backoffShift == 0 {
+		if oldest.sentAt <= answered.sentAt && p.answeredAt < oldest.sentAt && oldest.target.fetch.getBackoffShift() == 0 {
 			timeout := max(2*(c.now-answered.sentAt), c.getGracePeriod()) + time.Duration(max(oldest.cost-answered.cost, 0))*timeoutPerByte
 			oldest.overtakenDeadline = min(oldest.overtakenDeadline, oldest.sentAt+timeout)
 		}

@@ -8,20 +8,14 @@ import (
 
 // All sizes are those of decoded envelopes.
 const (
-	// With more than headBytes of incomplete blocks the party is catching up, and the
-	// host fetches them in ranges from its peers' stores.
-	headBytes = 512 << 10
-	// A party that is not behind must also lack more than maxLiveBlocks blocks.
+	// The host fetches the incomplete blocks in ranges from its peers' stores if the party is
+	// behind, or if they are more than maxLiveBlocks and have more than headBytes.
+	headBytes     = 512 << 10
 	maxLiveBlocks = 8
 	// rangeBytes is the size at which a range ends, also in the middle of a block.
 	rangeBytes = 256 << 10
 	// lookaheadBytes is the prefix of the unapplied blocks whose envelopes are fetched.
 	lookaheadBytes = 32 << 20
-	// An envelope in a range is not fetched by digest for rangeGracePeriods, or until no
-	// range has been taken for lastRangeGracePeriods and its transfer time. The host takes
-	// one for each that it completes, so a second copy then competes with few others.
-	rangeGracePeriods     = 30
-	lastRangeGracePeriods = 6
 )
 
 // isInLookahead reports whether the envelopes of the queued block at index may be
@@ -33,7 +27,8 @@ func (c *Core) isInLookahead(index int) bool {
 
 // TakeRange returns the next missing envelopes of finalized blocks, or none if fetching
 // by digest suffices for now. The host passes those that it gets to AddFetched, and then calls
-// ReturnRange with the others. A host that never calls it only catches up more slowly.
+// ReturnRange with the others. Until then they are not fetched by digest, so it must return
+// a range that the stores lack. A host that never calls TakeRange only catches up more slowly.
 func (c *Core) TakeRange() []protocol.EnvelopeLocation {
 	locations := c.cutRange()
 	if len(locations) > 0 {
@@ -51,11 +46,9 @@ func (c *Core) cutRange() (locations []protocol.EnvelopeLocation) {
 		return nil
 	}
 	incomplete := ch.queue[ch.completeCount]
-	// The ranges of a catch-up continue to its end.
-	isContinued := ch.rangeHeight > incomplete.Block.Height && c.network.IsBehind
 	// A party that is not behind may be about to get a large new block from its submitter.
-	isBacklog := ch.endOffset-incomplete.offset > headBytes && (c.network.IsBehind || len(ch.queue)-ch.completeCount > maxLiveBlocks)
-	if !isContinued && !isBacklog {
+	isBacklog := ch.endOffset-incomplete.offset > headBytes && len(ch.queue)-ch.completeCount > maxLiveBlocks
+	if !c.network.IsBehind && !isBacklog {
 		return nil
 	}
 	if slices.ContainsFunc(incomplete.entries, func(target *entry) bool { return c.now < c.getLagDeadline(target) }) {
@@ -71,12 +64,11 @@ func (c *Core) cutRange() (locations []protocol.EnvelopeLocation) {
 				return locations
 			}
 			target := queued.entries[ch.rangePosition]
-			if target.envelope != nil || target.isVerifying {
+			if !target.needsRequest() {
 				continue
 			}
 			size += max(target.size, minQueryCost)
-			target.fetch.rangeDeadline = c.now + rangeGracePeriods*c.getGracePeriod()
-			ch.lastRangeDeadline = c.now + lastRangeGracePeriods*c.getGracePeriod() + getTransferTime(size)
+			target.fetch.isInRange = true
 			locations = append(locations, protocol.EnvelopeLocation{Height: ch.rangeHeight, Position: ch.rangePosition, EnvelopeRef: queued.Block.Envelopes[ch.rangePosition]})
 		}
 		ch.rangeHeight, ch.rangePosition = ch.rangeHeight+1, 0
@@ -100,7 +92,7 @@ func (c *Core) ReturnRange(locations []protocol.EnvelopeLocation) {
 	c.chain.openRangeCount--
 	for _, location := range locations {
 		if target := c.entries[location.Digest]; target != nil {
-			target.fetch.retryAt, target.fetch.rangeDeadline = 0, 0
+			target.fetch.retryAt, target.fetch.isInRange = 0, false
 		}
 	}
 }

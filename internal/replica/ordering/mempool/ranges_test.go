@@ -51,71 +51,59 @@ func TestRangesSplitLargeBlocksAndStayWithinTheLookahead(t *testing.T) {
 	requireEqual(t, "fetched count", fetchedCount, blockCount*envelopeCount)
 }
 
-// The envelopes of a finalized block may be in no peer's store.
-func TestRangeThatNobodyServesIsFetchedByDigest(t *testing.T) {
-	for _, isReturned := range []bool{true, false} {
-		c := newCluster(t)
-		core := c.addBacklog(1, 30)
-		for locations := core.TakeRange(); len(locations) > 0; locations = core.TakeRange() {
-			if isReturned {
-				core.ReturnRange(locations)
-			}
-		}
-		if !isReturned {
-			c.advanceTime(lastRangeGracePeriods*grace - 1)
-			requireEqual(t, "query count while the ranges are open", c.countQueries(), 0)
-			c.advanceTime(getTransferTime(rangeBytes))
-		}
-		c.advanceTime(grace)
-		requireEqual(t, "applied height", c.appliedHeights[7], 1)
+// takeAllRanges returns the ranges, which stay open.
+func takeAllRanges(core *Core) (ranges [][]protocol.EnvelopeLocation) {
+	for locations := core.TakeRange(); len(locations) > 0; locations = core.TakeRange() {
+		ranges = append(ranges, locations)
 	}
+	return ranges
 }
 
-// Parties 1 and 2 are silent, so the ranges stay open, and only parties 3 and 4 hold the envelopes.
-func TestOpenRangeDoesNotDelayEnvelopesInTwoSpoolsBeyondReturnBound(t *testing.T) {
+// Parties 1 and 2 are silent, and only the spools of parties 3 and 4 hold the envelopes.
+func TestRangeIsFetchedByDigestOnlyAfterItsReturn(t *testing.T) {
 	c := newCluster(t)
 	c.mute, c.withoutStore = protocol.NewPartySet(1, 2), protocol.NewPartySet(5, 6)
 	core := c.addBacklog(3, 10)
-	openCount := 0
-	for locations := core.TakeRange(); len(locations) > 0; locations = core.TakeRange() {
-		openCount += len(locations)
+	ranges := takeAllRanges(core)
+	c.advanceTime(time.Minute)
+	requireEqual(t, "query count while the ranges are open", c.countQueries(), 0)
+	for _, locations := range ranges {
+		core.ReturnRange(locations)
 	}
-	requireEqual(t, "envelopes in open ranges", openCount, 30)
-	c.advanceTime(time.Second)
+	c.advanceTime(time.Second - 7*grace)
 	requireEqual(t, "applied height", c.appliedHeights[7], 3)
 }
 
-func TestOpenRangeIsAwaitedLongerWhileOthersAreTaken(t *testing.T) {
+func TestRangeOmitsQueriedEnvelopes(t *testing.T) {
 	c := newCluster(t)
-	core := c.addBacklog(30, 10)
-	// These ranges cover the blocks at the head.
-	for range 4 {
-		core.TakeRange()
-	}
-	for range rangeGracePeriods - 1 {
-		core.TakeRange()
-		c.advanceTime(grace)
-	}
-	requireEqual(t, "query count", c.countQueries(), 0)
-	c.advanceTime(grace + roundTrip/2)
-	requireEqual(t, "whether the first range is queried", c.countQueries() > 0, true)
+	core := c.addBacklog(1, 10)
+	c.advanceTime(0)
+	requireEqual(t, "range count", len(takeAllRanges(core)), 0)
+	c.advanceTime(roundTrip)
+	requireEqual(t, "applied height", c.appliedHeights[7], 1)
+	requireEqual(t, "query count", c.countQueries(), 10)
 }
 
 func TestQueriesStayAtTheHeadWhileRangesAreOpen(t *testing.T) {
 	c := newCluster(t)
 	c.mute = protocol.NewPartySet(1, 2)
 	core := c.addBacklog(400, 1)
-	// The queries overtake this range.
-	core.TakeRange()
+	// No store supplies a range, and the last one stays open.
+	ranges := takeAllRanges(core)
+	for _, locations := range ranges[:len(ranges)-1] {
+		core.ReturnRange(locations)
+	}
 	for range 50 {
 		c.advanceTime(roundTrip)
 		if core.GetHeldBytes() > headBytes+envelopeSize || c.countQueries()-c.queryCounts[1]-c.queryCounts[2] > int(c.appliedHeights[7])+headBytes/envelopeSize+1 {
 			t.Fatalf("%d bytes are held after %d queries at height %d, expected only those of headBytes", core.GetHeldBytes(), c.countQueries(), c.appliedHeights[7])
 		}
 	}
-	requireEqual(t, "applied height", c.appliedHeights[7], 400)
+	requireEqual(t, "applied height", c.appliedHeights[7], ranges[len(ranges)-1][0].Height-1)
 }
 
 func TestShortLagNeedsNoRange(t *testing.T) {
-	requireEqual(t, "range length", len(newCluster(t).addBacklog(10, 1).TakeRange()), 0)
+	core := newCluster(t).addBacklog(10, 1)
+	core.SetNetwork(Network{RoundTrip: roundTrip, Reachable: protocol.AllParties})
+	requireEqual(t, "range length", len(core.TakeRange()), 0)
 }

@@ -1,0 +1,50 @@
+package mempool
+
+import (
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// missPendingEnvelopes keeps party 7 behind for duration, while the others accept envelopeCount envelopes.
+func (c *cluster) missPendingEnvelopes(envelopeCount int, duration time.Duration) (missed []*protocol.Envelope) {
+	c.cores[7].SetNetwork(Network{RoundTrip: roundTrip, Reachable: protocol.AllParties, IsBehind: true})
+	for range envelopeCount {
+		missed = append(missed, c.submitTo(c.createEnvelope("a", envelopeSize), 1, 2, 3, 4, 5, 6))
+	}
+	c.advanceTime(duration)
+	c.cores[7].SetNetwork(Network{RoundTrip: roundTrip, Reachable: protocol.AllParties})
+	return missed
+}
+
+func TestResentEnvelopesAreNotFetched(t *testing.T) {
+	c := newCluster(t)
+	missed := c.missPendingEnvelopes(20, 3*time.Second)
+	c.advanceTime(grace)
+	for _, envelope := range missed {
+		c.advanceTime(grace - 1)
+		c.submitTo(envelope, 7)
+	}
+	c.advanceTime(time.Second)
+	requireEqual(t, "query count", c.countQueries(), 0)
+}
+
+func TestEnvelopeThatIsNotResentIsFetched(t *testing.T) {
+	c := newCluster(t)
+	missed := c.missPendingEnvelopes(1, 3*time.Second)
+	c.advanceTime(2*grace + roundTrip)
+	requireEqual(t, "parties at which the envelope is ready", c.listReady(missed[0]), protocol.AllParties)
+}
+
+func TestTricklingSubmitterDelaysFetchesByHalfOfTheCatchUp(t *testing.T) {
+	const catchUpDuration = 20 * grace
+	c := newCluster(t)
+	missed := c.missPendingEnvelopes(30, catchUpDuration)
+	for _, envelope := range missed[:catchUpDuration/grace] {
+		c.submitTo(envelope, 7)
+		c.advanceTime(grace / 2)
+	}
+	c.advanceTime(roundTrip)
+	requireEqual(t, "parties at which the last envelope is ready", c.listReady(missed[len(missed)-1]), protocol.AllParties)
+}
