@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"reflect"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -88,8 +89,29 @@ func init() { runtime.LockOSThread() }
 
 func main() { os.Exit(runCommand(os.Args[1:])) }
 
-func newParser(options *commandLine) *kong.Kong {
-	return kong.Must(options, append(listIntegerMappers(),
+// ignoreOtherCommands keeps the parser from building the commands that the first argument
+// does not name, which takes a third of the time of a short command.
+func ignoreOtherCommands(firstArgument string) kong.Option {
+	var otherNames []string
+	isNamed := false
+	for field := range reflect.TypeFor[commandLine]().Fields() {
+		if _, isCommand := field.Tag.Lookup("cmd"); !isCommand {
+			continue
+		}
+		if strings.ToLower(field.Name) == firstArgument {
+			isNamed = true
+		} else {
+			otherNames = append(otherNames, field.Name)
+		}
+	}
+	if !isNamed {
+		return kong.IgnoreFields()
+	}
+	return kong.IgnoreFields(`^commandLine\.(` + strings.Join(otherNames, "|") + `)$`)
+}
+
+func newParser(options *commandLine, parserOptions ...kong.Option) *kong.Kong {
+	return kong.Must(options, append(append(parserOptions, listIntegerMappers()...),
 		kong.Name("custody"),
 		kong.Description("Threshold payout signing by seven parties, with a public transparency log."),
 		kong.Vars{"version": "custody " + version.Get() + "\n" + curve.DescribeBackend()},
@@ -133,10 +155,10 @@ func mayBeDecisionCall(arguments []string) bool {
 
 func runCommand(arguments []string) int {
 	var options commandLine
-	parser := newParser(&options)
 	if len(arguments) == 0 {
 		arguments = []string{"--help"}
 	}
+	parser := newParser(&options, ignoreOtherCommands(arguments[0]))
 	parser.Exit = func(exitCode int) {
 		if mayBeDecisionCall(arguments) {
 			fmt.Fprintln(os.Stderr, "custody: nothing was done; put -- before a request ID or a file that starts with a hyphen")

@@ -12,6 +12,7 @@ import (
 
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
 	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/suite"
 )
 
 func TestIntegerOptionsAreDecimal(t *testing.T) {
@@ -85,7 +86,7 @@ func TestMain(m *testing.M) {
 		os.Exit(runCommand(os.Args[1:]))
 	}
 	removeStartupHook()
-	os.Exit(m.Run())
+	suite.Run(m)
 }
 
 // runWithPipe writes text to the standard input of a command, waits until that is being

@@ -39,7 +39,7 @@ func Main(m *testing.M) {
 	if err := flag.Set("test.parallel", "100"); err != nil {
 		panic(err)
 	}
-	flag.Parse()
+	suite.SelectTemporaryDirectory()
 	if testing.Short() {
 		fmt.Println("skipped with -short: these tests start real processes")
 		return
@@ -98,10 +98,7 @@ func buildProgram(sourceDirectory, packagePath, outputPath string) error {
 		build.Args = slices.Insert(build.Args, 2, "-trimpath")
 		build.Env = append(build.Env, "CGO_ENABLED=0")
 	}
-	if output, err := build.CombinedOutput(); err != nil {
-		return fmt.Errorf("build %s in %s: %w\n%s", packagePath, sourceDirectory, err, output)
-	}
-	return nil
+	return runBuild(build, outputPath)
 }
 
 // GetBinary returns the path of the custody binary, which it builds once.

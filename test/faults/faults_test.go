@@ -29,6 +29,10 @@ const promisedP99 = loadgen.Latency(2 * time.Second)
 
 func TestMain(m *testing.M) {
 	flag.Parse()
+	// The fault scenarios keep the latency of a disk in the default suite too.
+	if err := os.Setenv("TMPDIR", os.TempDir()); err != nil {
+		log.Fatal(err)
+	}
 	if !*usesPackets || packetnet.IsInNamespace() {
 		cluster.Main(m)
 	} else if err := runInNamespace(nil, os.Args[1:]...); err != nil {

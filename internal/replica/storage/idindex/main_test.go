@@ -4,9 +4,10 @@ import (
 	"testing"
 
 	"github.com/purlane/custody/internal/platform/durable/durabletest"
+	"github.com/purlane/custody/test/suite"
 )
 
 func TestMain(m *testing.M) {
 	durabletest.SkipDeviceSyncs()
-	m.Run()
+	suite.Run(m)
 }

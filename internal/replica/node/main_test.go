@@ -1,0 +1,9 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/purlane/custody/test/suite"
+)
+
+func TestMain(m *testing.M) { suite.Run(m) }

@@ -1,0 +1,9 @@
+package receiptfile
+
+import (
+	"testing"
+
+	"github.com/purlane/custody/test/suite"
+)
+
+func TestMain(m *testing.M) { suite.Run(m) }
