@@ -107,6 +107,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Saying whether the cluster can sign](signing-health.md)
 - [Upgrading from earlier versions](upgrade.md)
 - [Separating the installation of a version from its activation](activation.md)
+- [One guide for each role](role-guides.md)
 
 ## Tests and measurements
 

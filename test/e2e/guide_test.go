@@ -47,7 +47,7 @@ func listShellBlocks(page string) (contents []string) {
 // TestOperatorGuide runs the sh blocks of docs/operations.md in one shell.
 func TestOperatorGuide(t *testing.T) {
 	cluster.RunInParallel(t)
-	directory, output := runScript(t, strings.Join(listShellBlocks(readRepositoryFile(t, "docs/operations.md")), ""), 2*cluster.Timeout)
+	directory, output := runGuide(t, readRepositoryFile(t, "docs/operations.md"))
 	for _, expected := range []string{`merchant-3 +active`, `(?s)frozen.*refused, as expected`, `party-3 +ready +rejoined`, `is sound.* 2 requests, 3 keys, 4 approved proposals`, `1. activate-rules`} {
 		if !regexp.MustCompile(expected).Match(output) {
 			t.Errorf("the output does not match %q:\n%s", expected, output)

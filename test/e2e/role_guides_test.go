@@ -14,24 +14,50 @@ import (
 // a cluster's name and ID, a position in the log, and the number of parties that a monitor has reached.
 var variablePattern = regexp.MustCompile(`…|\d{4}-\d\d-\d\dT[\d:]+Z|dev-[0-9a-f]{8}|(?:Cluster:|Batch 2 has the history hash) \w+|(?:entry|change|size|index) +\d+|\d of 7 parties current`)
 
-// findMissingLine returns the first line of documented that output lacks after the earlier ones, or "".
+// findMissingLine returns the first line of documented that output lacks, or "". It ignores their
+// order, which the programs do not promise.
 func findMissingLine(output, documented string) string {
 	for line := range strings.Lines(documented) {
 		literals := variablePattern.Split(line, -1)
 		for index, literal := range literals {
 			literals[index] = regexp.QuoteMeta(literal)
 		}
-		location := regexp.MustCompile("(?m)^" + strings.Join(literals, ".*")).FindStringIndex(output)
-		if location == nil {
+		if !regexp.MustCompile("(?m)^" + strings.Join(literals, ".*")).MatchString(output) {
 			return line
 		}
-		output = output[location[1]:]
 	}
 	return ""
 }
 
-// TestRoleGuides starts the README's development cluster, and runs the sh blocks of each role's guide on it.
-// A block without a language is the output of the preceding sh block.
+// runGuide runs the sh blocks of page, and requires the output that it documents: a block without a
+// language has lines that the preceding sh block prints.
+func runGuide(t *testing.T, page string) (directory string, output []byte) {
+	const separator = "--- next block\n"
+	var script string
+	var documentedOutputs []string
+	for _, block := range listCodeBlocks(page) {
+		switch block.language {
+		case "sh":
+			script += "echo " + separator + block.content
+			documentedOutputs = append(documentedOutputs, "")
+		case "":
+			documentedOutputs[len(documentedOutputs)-1] += block.content
+		}
+	}
+	directory, output = runScript(t, script, 2*cluster.Timeout)
+	outputs := strings.Split(string(output), separator)[1:]
+	if len(outputs) != len(documentedOutputs) || strings.Join(documentedOutputs, "") == "" {
+		t.Fatalf("got the output of %d blocks, expected %d blocks and some documented output:\n%s", len(outputs), len(documentedOutputs), output)
+	}
+	for index, documented := range documentedOutputs {
+		if line := findMissingLine(outputs[index], documented); line != "" {
+			t.Errorf("the output of block %d lacks the documented line %q:\n%s", index, line, outputs[index])
+		}
+	}
+	return directory, output
+}
+
+// TestRoleGuides starts the README's development cluster, and runs each role's guide on it.
 func TestRoleGuides(t *testing.T) {
 	suite.RequireFull(t)
 	cluster.RunInParallel(t)
@@ -43,27 +69,5 @@ func TestRoleGuides(t *testing.T) {
 		pages += readRepositoryFile(t, "docs/"+name+".md")
 	}
 	pages = strings.NewReplacer("127.0.0.1:7400", "127.0.0.1:$BASE_PORT", "custody dev ", "custody dev --base-port $BASE_PORT ").Replace(pages)
-
-	const separator = "--- next block\n"
-	script := fmt.Sprintf("ln -s %q/examples .\n", cluster.GetRepositoryRoot(t))
-	var documentedOutputs []string
-	for _, block := range listCodeBlocks(pages) {
-		switch block.language {
-		case "sh":
-			script += "echo " + separator + block.content
-			documentedOutputs = append(documentedOutputs, "")
-		case "":
-			documentedOutputs[len(documentedOutputs)-1] += block.content
-		}
-	}
-	_, output := runScript(t, script+"kill %1\nwait\n", 2*cluster.Timeout)
-	outputs := strings.Split(string(output), separator)[1:]
-	if len(outputs) != len(documentedOutputs) || len(outputs) == 0 {
-		t.Fatalf("got the output of %d blocks, expected %d:\n%s", len(outputs), len(documentedOutputs), output)
-	}
-	for index, documented := range documentedOutputs {
-		if line := findMissingLine(outputs[index], documented); line != "" {
-			t.Errorf("the output of block %d lacks the documented line %q:\n%s", index, line, outputs[index])
-		}
-	}
+	runGuide(t, fmt.Sprintf("```sh\nln -s %q/examples .\n```\n%s```sh\nkill %%1\nwait\n```\n", cluster.GetRepositoryRoot(t), pages))
 }
