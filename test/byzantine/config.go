@@ -27,6 +27,8 @@ type Config struct {
 	PeerKeyFiles     [protocol.PartyCount]string
 	SubmitterKeyFile string
 	SubmitterID      string
+	// OtherSubmitterKeys lets the proxy forward the connections of further honest submitters.
+	OtherSubmitterKeys []ed25519.PrivateKey
 	// FaultySubmitterKey lets the proxy forward the connections of a Submitter.
 	FaultySubmitterKey ed25519.PrivateKey
 	// PeerAddresses are the addresses of the real peers.

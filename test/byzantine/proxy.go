@@ -86,7 +86,7 @@ func NewProxy(configuration Config, logger *slog.Logger) (*Proxy, error) {
 		p.cosigners = append(p.cosigners, colludingParty)
 	}
 	slices.SortFunc(p.cosigners, func(a, b *config.Replica) int { return cmp.Compare(a.Party, b.Party) })
-	keys := []ed25519.PrivateKey{signer.SignerKey, submitterKey, configuration.FaultySubmitterKey}
+	keys := append([]ed25519.PrivateKey{signer.SignerKey, submitterKey, configuration.FaultySubmitterKey}, configuration.OtherSubmitterKeys...)
 	for _, path := range configuration.PeerKeyFiles {
 		secrets, err := config.LoadSecrets(path, "", config.RoleReplica)
 		if err != nil {
