@@ -76,6 +76,7 @@ func (s *testServer) requireSigning() {
 }
 
 func TestStalledUploadYieldsItsMemory(t *testing.T) {
+	t.Parallel()
 	runWithEachProtocol(t, func(*testServer) {}, func(s *testServer) {
 		const uploadSize = 1 << 20
 		stalled := make(chan testResponse)
@@ -87,6 +88,7 @@ func TestStalledUploadYieldsItsMemory(t *testing.T) {
 }
 
 func TestStalledUploadOfARefusedCallYieldsItsMemory(t *testing.T) {
+	t.Parallel()
 	for expected, path := range map[int]string{http.StatusNotFound: "/v1/sign_batch", http.StatusRequestHeaderFieldsTooLarge: "/v1/sign?" + strings.Repeat("a", maxHeaderSize)} {
 		runWithEachProtocol(t, func(*testServer) {}, func(s *testServer) {
 			ctx, cancel := context.WithTimeout(s.t.Context(), 30*time.Second)
@@ -123,6 +125,7 @@ func TestStalledUploadOfARefusedCallYieldsItsMemory(t *testing.T) {
 }
 
 func TestUnreadResponseYieldsItsMemory(t *testing.T) {
+	t.Parallel()
 	runWithEachProtocol(t, func(*testServer) {}, func(s *testServer) {
 		const requestCount = 1000 // The response exceeds the buffers of both sockets.
 		element := strings.Replace(validRequest, "cGF5", strings.Repeat("cGF5", client.MaxMessageSize/3), 1)
@@ -346,6 +349,7 @@ func TestHTTP1RetryAfterGrowsWithTheOverloadAndIsSpread(t *testing.T) {
 }
 
 func TestLargeHeadersCountTowardsTheMemoryLimit(t *testing.T) {
+	t.Parallel()
 	const paddingSize = 14_000
 	for _, path := range []string{"/v1/sign", "/v1/unknown"} {
 		runWithEachProtocol(t, func(*testServer) {}, func(s *testServer) {

@@ -334,6 +334,7 @@ func TestClientRoundTripsEveryRequestID(t *testing.T) {
 }
 
 func TestBodySizeLimit(t *testing.T) {
+	t.Parallel()
 	s := startServer(t, echoSigner{})
 	largest := validRequest + strings.Repeat(" ", maxBodySize-len(validRequest))
 	if response := s.postBody("/v1/sign", largest); response.status != http.StatusOK {

@@ -130,6 +130,7 @@ func fetchStatus(t *testing.T, httpClient *http.Client, url, token string) int {
 }
 
 func TestCallWithoutPermitGetsTheDocumentedRefusal(t *testing.T) {
+	t.Parallel()
 	configuration, roots := writeCertificate(t)
 	certificates := newCertificateStore(configuration)
 	assert.RequireNoError(t, certificates.LoadCertificate())

@@ -15,6 +15,7 @@ import (
 
 // A replica of an earlier release closes the connection without a refusal.
 func TestRefusedClientRedialsWithIncreasingDelays(t *testing.T) {
+	t.Parallel()
 	const dialCount, minDuration = 7, 1500 * time.Millisecond
 	identity, key := newTestIdentity(t, "client")
 	config := identity.newTLSConfig([]Lane{LaneClient}, func(Lane, ed25519.PublicKey) bool { return true })

@@ -62,6 +62,7 @@ func TestPendingResponseIsNotAbsence(t *testing.T) {
 
 // Party 6 has the record, but ranks last.
 func TestEndlessPendingResponsesAreHedged(t *testing.T) {
+	t.Parallel()
 	client := startArchiveClient(t, func(party protocol.PartyID, _ *transport.Conn) ([][]byte, bool) {
 		if party == 6 {
 			return [][]byte{{1}}, false

@@ -17,6 +17,10 @@ import (
 	"github.com/purlane/custody/test/assert"
 )
 
+// failingTimeout shortens a fetch that must fail. A request of its last round that times out
+// changes the error, so a busy machine must still answer in this time.
+const failingTimeout = 1500 * time.Millisecond
+
 // ignoreQuery makes handler answer as a party that serves no summary.
 func ignoreQuery(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -47,6 +51,7 @@ func TestCurrentStateReadsNoProposal(t *testing.T) {
 }
 
 func TestNothingHidesVoid(t *testing.T) {
+	t.Parallel()
 	cluster := logtest.NewCluster(t)
 	log, start := cluster.NewLog(), time.Now()
 	cached := log.PublishAs(protocol.AllParties, start.Add(-time.Minute))
@@ -101,11 +106,13 @@ func TestNothingHidesVoid(t *testing.T) {
 		"a proxy that replays lists":      {protocol.AllParties, ignoreQuery(logtest.RoutePrefix("/proposals/", replayLists, honest)), "lacks the party's signature"},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := logtest.NewCluster(t) // It has the same keys, and its own servers.
 			cluster.Serve(protocol.AllParties, honest)
 			cluster.Serve(test.parties, test.handler)
 			options := logclient.Options{}
 			if test.expectedError != "" {
-				options.Timeout = 300 * time.Millisecond
+				options.Timeout = failingTimeout
 			}
 			state, err := logclient.FetchCurrentState(t.Context(), cluster.Policy, start.Add(-logclient.ClockTolerance), options)
 			if test.expectedError != "" {
@@ -119,6 +126,7 @@ func TestNothingHidesVoid(t *testing.T) {
 
 // The cached checkpoint passes the time check, as it does for a caller whose clock is slow.
 func TestSlowClockAndCacheCannotHideVoid(t *testing.T) {
+	t.Parallel()
 	cluster := logtest.NewCluster(t)
 	log, start := cluster.NewLog(), time.Now()
 	slowClock := start.Add(-time.Minute)
@@ -150,11 +158,13 @@ func TestSlowClockAndCacheCannotHideVoid(t *testing.T) {
 		"two parties are down":              {protocol.NewPartySet(1, 2), logtest.NewClosingHandler(), honest, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := logtest.NewCluster(t) // It has the same keys, and its own servers.
 			cluster.Serve(protocol.AllParties, test.otherHandler)
 			cluster.Serve(test.parties, test.handler)
 			options := logclient.Options{}
 			if test.expectedError != "" {
-				options.Timeout = 300 * time.Millisecond
+				options.Timeout = failingTimeout
 			}
 			state, err := logclient.FetchCurrentState(t.Context(), cluster.Policy, slowClock.Add(-logclient.ClockTolerance), options)
 			if test.expectedError != "" {
@@ -168,6 +178,7 @@ func TestSlowClockAndCacheCannotHideVoid(t *testing.T) {
 
 // Two lying parties need a third summary without the void, which a party that lags must not sign.
 func TestLaggingPartyDoesNotConfirmTwoLyingOnes(t *testing.T) {
+	t.Parallel()
 	cluster := logtest.NewCluster(t)
 	log := cluster.NewLog()
 	lagging := log.Publish()
@@ -177,6 +188,6 @@ func TestLaggingPartyDoesNotConfirmTwoLyingOnes(t *testing.T) {
 	cluster.Serve(protocol.AllParties, logtest.RoutePrefix("/proposals/", logtest.NewStatusHandler(http.StatusServiceUnavailable), honest))
 	cluster.Serve(protocol.NewPartySet(1, 2), lying)
 	cluster.Serve(protocol.NewPartySet(3), lagging)
-	_, err := logclient.FetchCurrentState(t.Context(), cluster.Policy, time.Time{}, logclient.Options{Timeout: 300 * time.Millisecond})
+	_, err := logclient.FetchCurrentState(t.Context(), cluster.Policy, time.Time{}, logclient.Options{Timeout: failingTimeout})
 	assert.CheckErrorText(t, err, "2 parties gave the same void list")
 }
