@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,7 +18,10 @@ import (
 	"github.com/purlane/custody/test/cluster"
 )
 
-var benchmarkFormats = flag.String("formats", "clear,private,pain", "the files of BenchmarkFiles")
+var (
+	benchmarkFormats  = flag.String("formats", "clear,private,pain", "the files of BenchmarkFiles")
+	benchmarkCommands = flag.String("commands", "sign,again,accept,export,return", "the commands of BenchmarkFiles; each needs sign, and the last two need accept")
+)
 
 // writeRows writes a file without holding it in memory, which would count towards each command's peak.
 func writeRows(b *testing.B, path, header, footer string, formatRow func(row int) string) {
@@ -51,8 +55,9 @@ func writePayouts(b *testing.B, path, format, prefix string) (options []string) 
 	if format == "private" {
 		columns, values = ",scheme,debtor_name,debtor_account", ",sepa,Purlane,"+isotest.DebtorIBAN
 	}
+	keys := rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.1, 1, benchmarkKeyCount-1)
 	writeRows(b, path, "request_id,key_id,amount,currency,beneficiary,reference,account,executing_bank"+columns+"\n", "", func(row int) string {
-		return fmt.Sprintf("%s%d,key-0,%s,EUR,José Núñez,Fish & chips,%s,%s%s\n", prefix, row, formatAmount(row), isotest.CreditorIBAN, isotest.Bank, values)
+		return fmt.Sprintf("%s%d,key-%d,%s,EUR,José Núñez,Fish & chips,%s,%s%s\n", prefix, row, keys.Uint64(), formatAmount(row), isotest.CreditorIBAN, isotest.Bank, values)
 	})
 	return nil
 }
@@ -61,13 +66,16 @@ func writePayouts(b *testing.B, path, format, prefix string) (options []string) 
 // as pain.001. It logs each command's time and peak memory. The order of the formats alternates.
 func BenchmarkFiles(b *testing.B) {
 	directory := b.TempDir()
-	manifest := cluster.Start(b, devnet.Options{KeyCount: 1}).Manifest
-	assert.RequireNoError(b, os.WriteFile(filepath.Join(directory, "keys.txt"), []byte("key-0 debits "+isotest.DebtorIBAN), 0o600))
+	manifest := cluster.Start(b, devnet.Options{KeyCount: benchmarkKeyCount}).Manifest
+	assert.RequireNoError(b, os.WriteFile(filepath.Join(directory, "keys.txt"), fmt.Appendf(nil, "key-{0..%d} debits %s", benchmarkKeyCount-1, isotest.DebtorIBAN), 0o600))
 	formats := strings.Split(*benchmarkFormats, ",")
 	for iteration := 0; b.Loop(); iteration++ {
 		for _, format := range formats {
 			prefix, report := fmt.Sprintf("%s-%d-", format, iteration), format
 			measureCommand := func(label, script string, arguments ...string) {
+				if !slices.Contains(strings.Split(*benchmarkCommands, ","), label) {
+					return
+				}
 				command := cluster.Command{Arguments: append([]string{"sh", "-c", script, cluster.GetBinary(b)}, arguments...), Directory: directory}
 				startedAt := time.Now()
 				result := command.Run(b)
