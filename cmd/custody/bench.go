@@ -51,6 +51,7 @@ type benchCommand struct {
 	Backoff     bool          `help:"Instead of --retry-delay, wait a random time up to a limit that doubles from 1s to 4s."`
 	Retries     float64       `help:"Fraction of requests that repeat an acknowledged request." placeholder:"FRACTION"`
 	Lookups     bool          `help:"Fetch the receipts of the retries by ID instead of sending them again. Needs --batch 1."`
+	History     int           `help:"Log this many requests before the schedule starts. Retries and conflicts draw from that many of the latest, instead of 4,096." placeholder:"COUNT"`
 	Conflicts   float64       `help:"Fraction of requests that reuse an acknowledged ID for another message." placeholder:"FRACTION"`
 	Seed        uint64        `help:"Seed of the keys and messages. Request IDs are always fresh." default:"1"`
 
@@ -73,7 +74,7 @@ func (c *benchCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	options := loadgen.Options{
 		Rate: c.Rate, Duration: c.Duration, BatchSize: c.Batch, MeanMessageSize: c.MessageSize, SendsPayouts: c.Payouts,
 		UsesUUIDs: c.UUIDs, CallTimeout: c.Timeout, RetryDelay: c.RetryDelay, BacksOff: c.Backoff,
-		RetryFraction: c.Retries, RetriesByLookup: c.Lookups, ConflictFraction: c.Conflicts, Seed: c.Seed, VerifyFraction: 1,
+		RetryFraction: c.Retries, RetriesByLookup: c.Lookups, HistorySize: c.History, ConflictFraction: c.Conflicts, Seed: c.Seed, VerifyFraction: 1,
 	}
 	var manifest *devnet.Manifest
 	if c.Dir != "" {

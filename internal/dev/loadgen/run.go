@@ -93,6 +93,9 @@ type Options struct {
 	BacksOff bool
 	// RetryFraction and ConflictFraction of the requests reuse an acknowledged ID.
 	RetryFraction, ConflictFraction float64
+	// HistorySize, if set, is the number of requests that are logged before the schedule starts. Retries
+	// and conflicts draw from that many of the latest requests.
+	HistorySize int
 	// RetriesByLookup makes each retry in a call of its own use GetReceipt.
 	RetriesByLookup bool
 	// Verifier checks VerifyFraction of the receipts. All receipts are compared
@@ -138,6 +141,8 @@ func (o *Options) validateFields() error {
 		return fmt.Errorf("retry fraction is %g and conflict fraction is %g, expected a sum of 0 to 1", o.RetryFraction, o.ConflictFraction)
 	case !(o.PrivateFraction >= 0 && o.PrivateFraction <= 1) || o.PayoutTarget != nil && o.PrivateFraction != 1:
 		return fmt.Errorf("private fraction is %g, expected 0 to 1, and 1 with a payout target", o.PrivateFraction)
+	case o.HistorySize < 0:
+		return fmt.Errorf("history size is %d, expected at least 0", o.HistorySize)
 	case o.VerifyFraction > 0 && o.Verifier == nil:
 		return fmt.Errorf("verify fraction is %g, but there is no verifier", o.VerifyFraction)
 	}
@@ -175,12 +180,20 @@ type plannedCall struct {
 
 // Run sends the load and waits for all answers. The end of ctx ends the sending
 // early, and the report then covers what was sent. Wrong answers are counted in
-// the report; the error concerns only options.
+// the report; the error concerns only options and the history.
 func Run(ctx context.Context, options Options) (*Report, error) {
 	if err := options.validateFields(); err != nil {
 		return nil, err
 	}
 	options.BlindingSecret = cmp.Or(options.BlindingSecret, &config.BlindingSecret{ID: "10ad10ad", Key: []byte("load generator")})
+	workloads := make([]*workload, int(min(math.Ceil(options.Rate/maxShardRate), float64(runtime.GOMAXPROCS(0)))))
+	for shardIndex := range workloads {
+		historySize := (options.HistorySize + len(workloads) - 1) / len(workloads)
+		workloads[shardIndex] = newWorkload(&options, shardIndex, historySize)
+		if err := workloads[shardIndex].logHistory(ctx, historySize); err != nil {
+			return nil, fmt.Errorf("log the history: %w", err)
+		}
+	}
 	startedAt := time.Now()
 	r := &run{
 		options: &options, checker: newChecker(options.Verifier), recorder: newRecorder(startedAt),
@@ -199,9 +212,8 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	}()
 
 	var generators sync.WaitGroup
-	shardCount := int(min(math.Ceil(options.Rate/maxShardRate), float64(runtime.GOMAXPROCS(0))))
-	for shardIndex := range shardCount {
-		generators.Go(func() { r.generateCalls(ctx, shardIndex, shardCount) })
+	for shardIndex, shard := range workloads {
+		generators.Go(func() { r.generateCalls(ctx, shard, shardIndex, len(workloads)) })
 	}
 	generators.Wait()
 	if isSteady {
@@ -224,8 +236,8 @@ func (r *run) getOffset(requestIndex int64) time.Duration {
 }
 
 // generateCalls starts every shardCount-th call of the schedule.
-func (r *run) generateCalls(ctx context.Context, shardIndex, shardCount int) {
-	workload, batchSize := newWorkload(r.options, shardIndex), int64(r.options.BatchSize)
+func (r *run) generateCalls(ctx context.Context, workload *workload, shardIndex, shardCount int) {
+	batchSize := int64(r.options.BatchSize)
 	callCtx := context.WithoutCancel(ctx)
 	requestCount := max(int64(math.Round(r.options.Rate*r.options.Duration.Seconds())), 1)
 	for firstIndex := int64(shardIndex) * batchSize; firstIndex < requestCount; firstIndex += int64(shardCount) * batchSize {
@@ -358,15 +370,19 @@ func (r *run) callTarget(ctx context.Context, planned []plannedRequest) ([]clien
 		signed, err := r.options.Target.Sign(ctx, planned[0].Request)
 		return []client.Result{{Receipt: signed}}, err
 	}
+	return r.options.signBatch(ctx, planned)
+}
+
+func (o *Options) signBatch(ctx context.Context, planned []plannedRequest) ([]client.Result, error) {
 	requests := make([]client.Request, len(planned))
 	for i := range planned {
 		requests[i] = planned[i].Request
 	}
-	if r.options.PayoutTarget != nil {
+	if o.PayoutTarget != nil {
 		for i := range planned {
 			requests[i].Message = planned[i].record
 		}
-		return r.options.PayoutTarget.SignPayouts(ctx, requests)
+		return o.PayoutTarget.SignPayouts(ctx, requests)
 	}
-	return r.options.Target.SignBatch(ctx, requests)
+	return o.Target.SignBatch(ctx, requests)
 }

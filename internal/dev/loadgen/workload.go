@@ -2,6 +2,8 @@ package loadgen
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	cryptorand "crypto/rand"
 	"encoding/binary"
 	"math"
@@ -19,7 +21,8 @@ const (
 	// sizes: 98% are between a fifth of the mean and 3.4 times the mean.
 	messageSizeSigma = 0.6
 	runIDSize        = 8
-	historySize      = 4096
+	// defaultHistorySize is the number of latest acknowledged requests that retries and conflicts draw from.
+	defaultHistorySize = 4096
 )
 
 // Kind is the relation of a request to the earlier ones.
@@ -59,11 +62,11 @@ type workload struct {
 	sequence    int64
 
 	mutex             sync.Mutex // guards the fields below
-	acknowledged      [historySize]plannedRequest
+	acknowledged      []plannedRequest
 	acknowledgedCount int
 }
 
-func newWorkload(options *Options, shardIndex int) *workload {
+func newWorkload(options *Options, shardIndex, historySize int) *workload {
 	var seed, freshSeed [32]byte
 	cryptorand.Read(freshSeed[:])
 	seed[8] = byte(shardIndex)
@@ -77,7 +80,8 @@ func newWorkload(options *Options, shardIndex int) *workload {
 		random:      random,
 		zipf:        rand.NewZipf(random, zipfExponent, 1, uint64(options.countKeys()-1)),
 		// The IDs do not depend on the seed, so that they are fresh in every run.
-		runID: cryptorand.Text()[:runIDSize] + "-",
+		runID:        cryptorand.Text()[:runIDSize] + "-",
+		acknowledged: make([]plannedRequest, cmp.Or(historySize, defaultHistorySize)),
 	}
 }
 
@@ -121,13 +125,34 @@ func (w *workload) generateFreshRequest() (request plannedRequest) {
 	return request
 }
 
+// logHistory logs requestCount fresh requests, one batch at a time.
+func (w *workload) logHistory(ctx context.Context, requestCount int) error {
+	for w.acknowledgedCount < requestCount {
+		planned := make([]plannedRequest, min(requestCount-w.acknowledgedCount, client.MaxBatchSize))
+		for i := range planned {
+			planned[i] = w.generateFreshRequest()
+		}
+		results, err := w.options.signBatch(ctx, planned)
+		if err != nil {
+			return err
+		}
+		for i, result := range results {
+			if result.Err != nil {
+				return result.Err
+			}
+			w.recordAcknowledged(planned[i], result.Receipt.Proof.Index)
+		}
+	}
+	return nil
+}
+
 func (w *workload) selectAcknowledged() (plannedRequest, bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.acknowledgedCount == 0 {
 		return plannedRequest{}, false
 	}
-	return w.acknowledged[w.random.IntN(min(w.acknowledgedCount, historySize))], true
+	return w.acknowledged[w.random.IntN(min(w.acknowledgedCount, len(w.acknowledged)))], true
 }
 
 // recordAcknowledged offers a request for retries and conflicts. Any goroutine may call it.
@@ -135,6 +160,6 @@ func (w *workload) recordAcknowledged(request plannedRequest, index uint64) {
 	request.index = index
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.acknowledged[w.acknowledgedCount%historySize] = request
+	w.acknowledged[w.acknowledgedCount%len(w.acknowledged)] = request
 	w.acknowledgedCount++
 }
