@@ -43,29 +43,43 @@ func (l *loggedRequest) conflictsWith(request *Request) bool {
 
 // readPositions resolves the positions of a lookup, a cancellation or a creation of keys that have an entry.
 func (s *submission) readPositions(positions []uint32) {
-	resolve := s.resolveOwners
+	resolve, maxCount := s.resolveOwners, wire.MaxJobMessages
 	if s.kind == protocol.KindKeys {
-		resolve = s.resolveKeys
+		resolve, maxCount = s.resolveKeys, wire.MaxReadItems
 	}
-	for part := range splitEvenly(positions, wire.MaxReadItems) {
+	for part := range splitEvenly(positions, maxCount) {
 		s.workers.Go(func() { resolve(part) })
 	}
 }
 
-// resolveOwners reads the entries of positions from one party. The requests whose
-// messages it lacks delay no other.
+// resolveOwners signs the requests of several reads together, because a signing job has
+// a fixed cost at four parties and their signers, and a read only at one party.
 func (s *submission) resolveOwners(positions []uint32) {
+	parts := slices.Collect(splitEvenly(positions, wire.MaxReadItems))
+	complete := make([][]loggedRequest, len(parts))
+	var readers sync.WaitGroup
+	for i, part := range parts {
+		readers.Go(func() { complete[i] = s.readOwners(part) })
+	}
+	readers.Wait()
+	s.resolveLogged(slices.Concat(complete...))
+}
+
+// readOwners reads the entries of positions from one party, and returns the requests whose
+// messages that has. It resolves the other positions in the background, so they delay none of those.
+func (s *submission) readOwners(positions []uint32) (complete []loggedRequest) {
 	release := s.engine.messages.reserveReads(s.ctx, len(positions))
 	if release == nil {
-		return
+		return nil
 	}
 	proven, source := s.runReadingTask(s.ctx, positions, protocol.AllParties)
 	release()
 	if proven == nil {
-		return
+		return nil
 	}
 	s.engine.messages.recordMessages(proven.messages)
-	var complete, incomplete []loggedRequest
+	complete = make([]loggedRequest, 0, len(positions))
+	var incomplete []loggedRequest
 	var cancelled []uint32
 	var cancellations []*receipt.Cancellation
 	for i, position := range positions {
@@ -84,22 +98,23 @@ func (s *submission) resolveOwners(positions []uint32) {
 			incomplete = append(incomplete, logged)
 		}
 	}
-	s.workers.Go(func() { s.resolveLogged(complete) })
 	if len(incomplete) > 0 {
 		s.workers.Go(func() {
 			s.searchMessages(incomplete, source)
 			s.resolveLogged(incomplete)
 		})
 	}
-	if len(cancelled) == 0 {
-		return
-	}
-	if note := s.waitForNote(proven.head); note != nil {
-		s.resolvePositions(cancelled, true, func(i int) Result {
-			cancellations[i].Proof.Checkpoint = note
-			return Result{Err: &CancelledError{cancellations[i]}}
+	if len(cancelled) > 0 {
+		s.workers.Go(func() {
+			if note := s.waitForNote(proven.head); note != nil {
+				s.resolvePositions(cancelled, true, func(i int) Result {
+					cancellations[i].Proof.Checkpoint = note
+					return Result{Err: &CancelledError{cancellations[i]}}
+				})
+			}
 		})
 	}
+	return complete
 }
 
 // searchMessages asks all parties outside answered for the messages of requests. It

@@ -78,16 +78,17 @@ func (s *submission) waitForNote(head *treeHead) []byte {
 // can go back to an earlier program, and a task must not depend on the others.
 func (s *submission) getMaxTaskSize(positions []uint32) int {
 	hasLargeJobs := s.engine.readiness.hasActiveRules(protocol.BlockVersion5)
-	hasLargeMessage := func(position uint32) bool {
-		return len(s.items[position].Message)*wire.MaxJobMessages > protocol.MaxMessageSize*wire.BaseJobMessages
-	}
 	switch {
 	case s.kind == protocol.KindRequests && hasLargeJobs:
 		return s.epoch.coordinator.GetMaxTaskSize()
 	case s.kind == protocol.KindRequests:
 		return wire.BaseSigningItems
-	case hasLargeJobs && !slices.ContainsFunc(positions, hasLargeMessage):
-		return wire.MaxJobMessages
+	case hasLargeJobs:
+		maxMessageSize := 1
+		for _, position := range positions {
+			maxMessageSize = max(maxMessageSize, len(s.items[position].Message))
+		}
+		return min(wire.BaseJobMessages*protocol.MaxMessageSize/maxMessageSize, wire.MaxJobMessages, s.epoch.coordinator.GetMaxTaskSize())
 	default:
 		return wire.BaseJobMessages
 	}

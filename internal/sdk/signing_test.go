@@ -19,7 +19,9 @@ func TestLargeTasksNeedTheActivatedRules(t *testing.T) {
 		{protocol.KindRequests, protocol.WeakQuorum, protocol.MaxMessageSize, 1024},
 		{protocol.KindLookups, protocol.MaxFaulty, 1, 64},
 		{protocol.KindLookups, protocol.WeakQuorum, protocol.MaxMessageSize / 2, 128},
-		{protocol.KindLookups, protocol.WeakQuorum, protocol.MaxMessageSize/2 + 1, 64},
+		{protocol.KindLookups, protocol.WeakQuorum, protocol.MaxMessageSize/2 + 1, 127},
+		{protocol.KindLookups, protocol.WeakQuorum, protocol.MaxMessageSize, 64},
+		{protocol.KindLookups, protocol.WeakQuorum, 250, 512},
 	} {
 		engine := new(Engine)
 		for _, id := range protocol.AllParties.ListMembers()[:test.activatedCount] {

@@ -45,7 +45,7 @@ func TestPrivateRecordsAreValidAndNormalized(t *testing.T) {
 	for _, usesUUIDs := range []bool{false, true} {
 		generator := newWorkload(&Options{
 			KeyIDs: []string{"a"}, PrivateFraction: 1, UsesUUIDs: usesUUIDs, PayoutTarget: unusedPayoutTarget{}, BlindingSecret: &config.BlindingSecret{ID: "00000000"},
-		}, 0)
+		}, 0, 0)
 		for range 500 {
 			payout := assert.RequireValue(receipt.ParseRecord(generator.generateRequest().record))
 			normalized := payout
@@ -59,7 +59,7 @@ func TestPrivateRecordsAreValidAndNormalized(t *testing.T) {
 
 func TestKeyCountSpreadsTrafficWithoutAList(t *testing.T) {
 	const keyCount, requestCount = 10_000_000, 20000
-	generator := newWorkload(&Options{KeyPrefix: "m-", KeyCount: keyCount, MeanMessageSize: 1}, 0)
+	generator := newWorkload(&Options{KeyPrefix: "m-", KeyCount: keyCount, MeanMessageSize: 1}, 0, 0)
 	counts := map[int]int{}
 	for range requestCount {
 		number := assert.RequireValue(strconv.Atoi(strings.TrimPrefix(generator.generateRequest().KeyID, "m-")))

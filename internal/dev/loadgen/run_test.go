@@ -187,7 +187,7 @@ func TestWorkloadHasUnevenKeysAndTheMeanSize(t *testing.T) {
 	for i := range 2000 {
 		options.KeyIDs = append(options.KeyIDs, fmt.Sprint("key-", i))
 	}
-	generator, byteCount, keyCounts := newWorkload(options, 0), 0, map[string]int{}
+	generator, byteCount, keyCounts := newWorkload(options, 0, 0), 0, map[string]int{}
 	for range requestCount {
 		request := generator.generateRequest()
 		byteCount += len(request.Message)
@@ -196,7 +196,7 @@ func TestWorkloadHasUnevenKeysAndTheMeanSize(t *testing.T) {
 	if mean := float64(byteCount) / requestCount; math.Abs(mean-300) > 5 || keyCounts["key-0"] < requestCount/7 || len(keyCounts) < 1500 {
 		t.Fatalf("got mean size %g, %d requests of key-0 and %d keys", mean, keyCounts["key-0"], len(keyCounts))
 	}
-	if first, second := newWorkload(options, 0).generateRequest(), newWorkload(options, 0).generateRequest(); first.RequestID == second.RequestID {
+	if first, second := newWorkload(options, 0, 0).generateRequest(), newWorkload(options, 0, 0).generateRequest(); first.RequestID == second.RequestID {
 		t.Fatalf("two runs with one seed both use request_id %q", first.RequestID)
 	}
 }

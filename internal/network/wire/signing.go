@@ -12,7 +12,7 @@ const (
 	// A Job's frame holds BaseJobMessages messages of any size. Under block version 5
 	// a Job may have MaxJobMessages, if they take no more bytes than those.
 	BaseJobMessages = 64
-	MaxJobMessages  = MaxReadItems
+	MaxJobMessages  = 512
 	// MaxQueriedKeys is the largest number of key IDs in a KeyQuery.
 	MaxQueriedKeys = 2048
 	// MaxPoolDepth bounds the depth that a connection may request, and the unused

@@ -152,7 +152,7 @@ type Job struct {
 	// D, E and R for each position. KIND_CHECKPOINT has only D and E. The points of
 	// KIND_PAYOUTS are either all affine or all compressed, as their size shows.
 	SigningPackage []byte `protobuf:"bytes,9,opt,name=signing_package,json=signingPackage,proto3" json:"signing_package,omitempty"`
-	// For KIND_PAYOUTS of a lookup or cancellation: the message of each of up to 128
+	// For KIND_PAYOUTS of a lookup or cancellation: the message of each of up to 512
 	// positions. The gate checks it against the entry, so this party need not have it.
 	Messages      [][]byte `protobuf:"bytes,10,rep,name=messages,proto3" json:"messages,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -38,9 +38,11 @@ type Probe struct {
 	running              sync.WaitGroup
 	ids                  [][]byte
 	includesAllSpellings bool
-	// keys holds the canonical form of each ID, and then the spellings that only an entry from before
-	// block version 5 can have as its key. earlierKeyPositions holds the position of the ID of each of those.
-	keys                [][]byte
+	// keys holds the canonical form of each ID.
+	keys [][]byte
+	// listAllKeys sets allKeys, and the position of the ID of each one after those of keys.
+	allKeysOnce         sync.Once
+	allKeys             [][]byte
 	earlierKeyPositions []int
 	keysDigestOnce      sync.Once
 	keysDigest          protocol.Digest
@@ -61,7 +63,7 @@ type findings struct {
 	stated     []uint64
 	// restsOnAnswers is true if this party's own index has not yielded all of them.
 	restsOnAnswers bool
-	// fingerprints are those of the keys in index, which may be nil.
+	// fingerprints are those of a prefix of the keys in index, which may be nil.
 	index        *idindex.Index
 	fingerprints []uint64
 }
@@ -85,7 +87,7 @@ func (x *requestIndex) ProbeRequests(ids [][]byte) *Probe {
 }
 
 // ProbeAllSpellings is ProbeRequests that also finds an entry from before block version 5
-// in any spelling with one letter case. It costs eight searches for each UUID.
+// in any spelling with one letter case. It costs eight searches for each UUID, if the index has such entries.
 func (x *requestIndex) ProbeAllSpellings(ids [][]byte) *Probe {
 	return x.startProbe(ids, true, nil)
 }
@@ -106,18 +108,15 @@ func (x *requestIndex) startProbe(ids [][]byte, includesAllSpellings bool, recor
 	return probe
 }
 
-func computeFingerprints(index *idindex.Index, keys [][]byte) []uint64 {
-	return index.ComputeFingerprints(len(keys), func(input []byte, i int) []byte { return append(input, keys[i]...) })
-}
-
 // searchRuns searches the part of the live index that is on disk. It reads the candidates'
 // entries that stay local, so that parties with different retentions report the same old positions.
 func (x *requestIndex) searchRuns(probe *Probe) (findings, error) {
-	x.metrics.searchedKeys.Add(float64(len(probe.keys)))
 	// An entry is indexed before it is readable, so the size is read first.
 	size, live := x.log.GetSize(), x.getLiveIndex()
-	found := findings{begin: live.GetBegin(), index: live, fingerprints: computeFingerprints(live, probe.keys)}
-	candidates, end, err := live.SearchRuns(x.listOpenFingerprints(probe, &found))
+	found := findings{begin: live.GetBegin(), index: live}
+	fingerprints := x.listOpenFingerprints(probe, &found)
+	x.metrics.searchedKeys.Add(float64(len(fingerprints)))
+	candidates, end, err := live.SearchRuns(fingerprints)
 	if err != nil {
 		return found, x.checkIndexRead(err)
 	}
@@ -150,7 +149,7 @@ func (x *requestIndex) searchRest(probe *Probe, found findings, size uint64) (fi
 			return found, errUnindexedPrefix
 		}
 		if found.index != live {
-			found.index, found.fingerprints = live, computeFingerprints(live, probe.keys)
+			found.index, found.fingerprints = live, nil
 		}
 		candidates, err := live.SearchSince(x.listOpenFingerprints(probe, &found), found.end)
 		switch {
@@ -167,7 +166,7 @@ func (x *requestIndex) searchRest(probe *Probe, found findings, size uint64) (fi
 // selectCandidates keeps the candidates in [begin, end), except those whose tags show that they are false.
 func (x *requestIndex) selectCandidates(probe *Probe, candidates []idindex.Candidate, begin, end uint64) []idindex.Candidate {
 	return slices.DeleteFunc(candidates, func(candidate idindex.Candidate) bool {
-		return candidate.Index < begin || candidate.Index >= end || x.log.isExcludedByTag(candidate.Index, probe.keys[candidate.Position])
+		return candidate.Index < begin || candidate.Index >= end || x.log.isExcludedByTag(candidate.Index, probe.getKey(candidate.Position))
 	})
 }
 
@@ -250,7 +249,7 @@ func (x *requestIndex) readEntries(reader *logReader, probe *Probe, found findin
 	}
 	matches := slices.Clip(found.matches)
 	for _, candidate := range found.candidates {
-		if entry, key := getEntry(candidate.Index); len(key) > 0 && bytes.Equal(key, probe.keys[candidate.Position]) {
+		if entry, key := getEntry(candidate.Index); len(key) > 0 && bytes.Equal(key, probe.getKey(candidate.Position)) {
 			matches = append(matches, Match{candidate.Position, candidate.Index, entry})
 		}
 	}

@@ -227,7 +227,7 @@ func (x *requestIndex) AnswerFromProbe(ctx context.Context, probe *Probe, questi
 		return matches.Answer{Question: question}
 	}
 	if stored := probe.findings.Load(); stored != nil && stored.restsOnAnswers {
-		probe = &Probe{ids: probe.ids, keys: probe.keys, earlierKeyPositions: probe.earlierKeyPositions}
+		probe = &Probe{ids: probe.ids, keys: probe.keys, includesAllSpellings: probe.includesAllSpellings}
 	}
 	found, err := x.findAll(x.log.newLogReader(ctx, reach), probe, question.Prefix.Size)
 	if err != nil {

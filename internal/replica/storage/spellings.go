@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"slices"
+	"strconv"
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/storage/idindex"
@@ -33,8 +34,7 @@ func (x *requestIndex) computeEntryFingerprint(target *idindex.Index, index uint
 	return target.ComputeFingerprint(x.appendIndexKey(buffer[:0], index, id))
 }
 
-// setKeys sets the canonical form of each ID, and then its own spelling or all of them. It
-// does so under all rules, because those of version 5 may start before the probe is resolved.
+// setKeys sets the canonical form of each ID.
 func (p *Probe) setKeys() {
 	p.keys = slices.Clone(p.ids)
 	var buffer []byte
@@ -44,24 +44,44 @@ func (p *Probe) setKeys() {
 			buffer = buffer[:start]
 		} else {
 			p.keys[position] = buffer[start:]
-			p.addEarlierKey(position, id)
-		}
-		if !p.includesAllSpellings {
-			continue
-		}
-		for _, spelling := range receipt.ListUUIDSpellings(string(id)) {
-			if spelling != string(id) && spelling != string(p.keys[position]) {
-				p.addEarlierKey(position, []byte(spelling))
-			}
 		}
 	}
 }
 
-func (p *Probe) addEarlierKey(position int, key []byte) {
-	p.keys, p.earlierKeyPositions = append(p.keys, key), append(p.earlierKeyPositions, position)
+// listAllKeys returns the canonical forms, and then each ID's own spelling or all of its spellings. Only an
+// entry from before block version 5 can have one of those as its key, so most probes never list them.
+func (p *Probe) listAllKeys() [][]byte {
+	p.allKeysOnce.Do(func() {
+		p.allKeys = slices.Clip(p.keys)
+		addKey := func(position int, key []byte) {
+			p.allKeys, p.earlierKeyPositions = append(p.allKeys, key), append(p.earlierKeyPositions, position)
+		}
+		for position, id := range p.ids {
+			if !bytes.Equal(p.keys[position], id) {
+				addKey(position, id)
+			}
+			if !p.includesAllSpellings {
+				continue
+			}
+			for _, spelling := range receipt.ListUUIDSpellings(string(id)) {
+				if spelling != string(id) && spelling != string(p.keys[position]) {
+					addKey(position, []byte(spelling))
+				}
+			}
+		}
+	})
+	return p.allKeys
 }
 
-// getIDPosition returns the position of the ID from which the key at keyPosition derives.
+// getKey returns an element of listAllKeys.
+func (p *Probe) getKey(keyPosition int) []byte {
+	if keyPosition < len(p.keys) {
+		return p.keys[keyPosition]
+	}
+	return p.listAllKeys()[keyPosition]
+}
+
+// getIDPosition returns the position of the ID from which the key at keyPosition of listAllKeys derives.
 func (p *Probe) getIDPosition(keyPosition int) int {
 	if keyPosition < len(p.ids) {
 		return keyPosition
@@ -71,7 +91,7 @@ func (p *Probe) getIDPosition(keyPosition int) int {
 
 func (p *Probe) mapKeyPositions() map[string][]int {
 	positions := make(map[string][]int, len(p.keys))
-	for position, key := range p.keys {
+	for position, key := range p.listAllKeys() {
 		positions[string(key)] = append(positions[string(key)], position)
 	}
 	return positions
@@ -82,16 +102,17 @@ func (p *Probe) getKeysDigest() protocol.Digest {
 	return p.keysDigest
 }
 
-// computeKeysDigest identifies the lookup keys. Its domain names the rules by which entries get their index keys.
+// computeKeysDigest identifies the lookup keys by what they derive from. Its domain names the rules by which entries get their index keys.
 func (p *Probe) computeKeysDigest() protocol.Digest {
 	hash := sha256.New()
 	buffer := append(make([]byte, 0, 4096), "custody/lookup-keys/v5"...)
-	for _, key := range p.keys {
-		if len(buffer)+1+len(key) > cap(buffer) {
+	buffer = strconv.AppendBool(buffer, p.includesAllSpellings)
+	for _, id := range p.ids {
+		if len(buffer)+1+len(id) > cap(buffer) {
 			hash.Write(buffer)
 			buffer = buffer[:0]
 		}
-		buffer = append(append(buffer, byte(len(key))), key...)
+		buffer = append(append(buffer, byte(len(id))), id...)
 	}
 	hash.Write(buffer)
 	return protocol.Digest(hash.Sum(buffer[:0]))
@@ -100,10 +121,14 @@ func (p *Probe) computeKeysDigest() protocol.Digest {
 // listOpenFingerprints returns the fingerprints that an entry of found.index from found.end on can have. So
 // a cluster that logged no request before block version 5 searches one key for each ID, in any spelling.
 func (x *requestIndex) listOpenFingerprints(probe *Probe, found *findings) []uint64 {
-	if begin := x.canonicalKeysBegin.Load(); begin != 0 && (found.end >= begin || !found.index.HasPairsBelow(begin)) {
-		return found.fingerprints[:len(probe.ids)]
+	keys := probe.keys
+	if begin := x.canonicalKeysBegin.Load(); begin == 0 || found.end < begin && found.index.HasPairsBelow(begin) {
+		keys = probe.listAllKeys()
 	}
-	return found.fingerprints
+	if len(found.fingerprints) < len(keys) {
+		found.fingerprints = found.index.ComputeFingerprints(len(keys), func(input []byte, i int) []byte { return append(input, keys[i]...) })
+	}
+	return found.fingerprints[:len(keys)]
 }
 
 // selectMatches turns the matches of the probe's keys into at most one for each of its IDs.
