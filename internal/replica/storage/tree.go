@@ -18,7 +18,7 @@ const (
 	// maxCachedChunkSize keeps chunks of unusually large entries out of the cache.
 	maxCachedChunkSize = 8 << 10
 	// oldChunkDivisor divides limits.cacheSlots for the chunks that were read from disk.
-	oldChunkDivisor = 16
+	oldChunkDivisor = 4
 	// maxRetainedBufferSize holds the records of about 10,000 requests.
 	maxRetainedBufferSize = 1 << 20
 )

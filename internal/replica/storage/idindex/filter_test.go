@@ -33,8 +33,11 @@ func measureFreshSearch(t testing.TB, index *Index) float64 {
 		fingerprints[i] = random.Uint64() >> (64 - FingerprintBits)
 	}
 	before := index.GetStatistics().PageReadCount
-	if candidates, err := index.SearchSince(fingerprints, 0); err != nil || len(candidates) > 0 {
-		t.Fatalf("fresh fingerprints have candidates %v and error %v", candidates, err)
+	// The fingerprints of one search would share the few pages of a small index.
+	for i := range fingerprints {
+		if candidates, err := index.SearchSince(fingerprints[i:i+1], 0); err != nil || len(candidates) > 0 {
+			t.Fatalf("a fresh fingerprint has candidates %v and error %v", candidates, err)
+		}
 	}
 	return float64(index.GetStatistics().PageReadCount-before) / float64(len(fingerprints))
 }

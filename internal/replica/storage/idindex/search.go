@@ -1,6 +1,7 @@
 package idindex
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -60,9 +61,10 @@ type lookup struct {
 	position    int
 }
 
-// listLookups returns the lookups that the filters do not rule out.
+// listLookups returns the lookups that the filters do not rule out, in the order of each run's pages.
 func listLookups(runs []*run, fingerprints []uint64) (lookups []lookup) {
 	for _, source := range runs {
+		firstOfRun := len(lookups)
 		source.filterMutex.RLock()
 		for position, fingerprint := range fingerprints {
 			if source.canContain(fingerprint) {
@@ -70,22 +72,33 @@ func listLookups(runs []*run, fingerprints []uint64) (lookups []lookup) {
 			}
 		}
 		source.filterMutex.RUnlock()
+		slices.SortFunc(lookups[firstOfRun:], func(a, b lookup) int { return cmp.Compare(a.fingerprint, b.fingerprint) })
 	}
 	return lookups
+}
+
+// pageBuffer holds the page that a search has read last. The retries of a batch are in one small run, and share its pages.
+type pageBuffer struct {
+	source      *run
+	number      uint64
+	page, pairs []byte
 }
 
 func (x *Index) readCandidates(lookups []lookup) (candidates []Candidate, err error) {
 	if len(lookups) == 0 {
 		return nil, nil
 	}
-	page := make([]byte, pageSize)
+	buffer := pageBuffer{page: make([]byte, pageSize)}
 	for batch := range slices.Chunk(lookups, prefetchCount) {
 		// The first read needs no prefetch, and a failed prefetch only makes a read slower.
-		for _, next := range batch[1:] {
-			_ = durable.Prefetch(next.source.file, next.source.getPageOffset(next.source.getHomePage(next.fingerprint)), pageSize)
+		for i, next := range batch[1:] {
+			pageNumber := next.source.getHomePage(next.fingerprint)
+			if previous := batch[i]; previous.source != next.source || previous.source.getHomePage(previous.fingerprint) != pageNumber {
+				_ = durable.Prefetch(next.source.file, next.source.getPageOffset(pageNumber), pageSize)
+			}
 		}
 		for _, next := range batch {
-			if candidates, err = x.appendCandidates(candidates, next, page); err != nil {
+			if candidates, err = x.appendCandidates(candidates, next, &buffer); err != nil {
 				return nil, next.source.checkRead(err)
 			}
 		}
@@ -93,13 +106,17 @@ func (x *Index) readCandidates(lookups []lookup) (candidates []Candidate, err er
 	return candidates, nil
 }
 
-func (x *Index) appendCandidates(candidates []Candidate, next lookup, page []byte) ([]Candidate, error) {
+func (x *Index) appendCandidates(candidates []Candidate, next lookup, buffer *pageBuffer) ([]Candidate, error) {
 	source := next.source
 	for pageNumber := source.getHomePage(next.fingerprint); pageNumber < source.PageCount; pageNumber++ {
-		pairs, err := x.readPairs(source, page, pageNumber)
-		if err != nil {
-			return nil, err
+		if buffer.source != source || buffer.number != pageNumber {
+			pairs, err := x.readPairs(source, buffer.page, pageNumber)
+			if err != nil {
+				return nil, err
+			}
+			buffer.source, buffer.number, buffer.pairs = source, pageNumber, pairs
 		}
+		pairs := buffer.pairs
 		count := len(pairs) / pairSize
 		slot := sort.Search(count, func(slot int) bool { return decodePair(pairs[slot*pairSize:]).Fingerprint >= next.fingerprint })
 		for ; slot < count && decodePair(pairs[slot*pairSize:]).Fingerprint == next.fingerprint; slot++ {
