@@ -14,7 +14,7 @@ type fakeConn struct {
 func (c *fakeConn) Close() error { c.isClosed = true; return nil }
 
 func TestConnectionLimiterClosesLeastRecentlyUsed(t *testing.T) {
-	observeState, err := newConnectionLimiter(2)
+	observeState, err := newConnectionLimiter(2, 2)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -27,5 +27,44 @@ func TestConnectionLimiterClosesLeastRecentlyUsed(t *testing.T) {
 	observeState(&fourth, http.StateNew)
 	if !idle.isClosed || busy.isClosed || fourth.isClosed {
 		t.Fatalf("isClosed is %t, %t and %t for idle, busy and fourth, expected only idle to be closed", idle.isClosed, busy.isClosed, fourth.isClosed)
+	}
+}
+
+func TestMostMonitorsKeepTheirConnectionsIfMoreThanTheLimitPollInTurn(t *testing.T) {
+	const limit, evictableCount, monitorCount = 16, 2, 20
+	observeState, err := newConnectionLimiter(limit, evictableCount)
+	if err != nil {
+		t.Fatal(err)
+	}
+	conns := make([]*fakeConn, monitorCount)
+	for round := range 3 {
+		reusedCount, openCount := 0, 0
+		for i, conn := range conns {
+			if conn != nil && !conn.isClosed {
+				reusedCount++
+			} else {
+				conns[i] = new(fakeConn)
+				observeState(conns[i], http.StateNew)
+			}
+			observeState(conns[i], http.StateActive)
+		}
+		for _, conn := range conns {
+			if !conn.isClosed {
+				openCount++
+			}
+		}
+		if openCount != limit || round > 0 && reusedCount != limit-evictableCount {
+			t.Errorf("round %d reused %d connections and left %d open, expected %d and %d", round, reusedCount, openCount, limit-evictableCount, limit)
+		}
+	}
+	// The slot of a connection that has ended goes to the next one.
+	observeState(conns[0], http.StateClosed)
+	successor := new(fakeConn)
+	observeState(successor, http.StateNew)
+	for range limit {
+		observeState(new(fakeConn), http.StateNew)
+	}
+	if successor.isClosed {
+		t.Error("the successor of a kept connection was evicted")
 	}
 }

@@ -28,7 +28,7 @@ import (
 )
 
 const (
-	// maxConnections exceeds the 10,000 monitors of the target. If more poll in turn, each has lost its connection by its next poll.
+	// maxConnections exceeds the 10,000 monitors of the target.
 	maxConnections    = 16384
 	maxHeaderBytes    = 8 << 10
 	readTimeout       = 5 * time.Second
@@ -141,7 +141,7 @@ func (s *Server) SetSource(store *storage.Store, source Source, membership *prot
 
 // Serve answers requests on listener, which it closes. It returns nil once ctx ends.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	limitConnections, err := newConnectionLimiter(min(descriptors.GetReplicaConnectionLimit(), maxConnections))
+	limitConnections, err := newConnectionLimiter(min(descriptors.GetReplicaConnectionLimit(), maxConnections), maxEvictableConnections)
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
