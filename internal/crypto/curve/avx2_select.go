@@ -9,29 +9,17 @@ import (
 	"unsafe"
 )
 
-// halfWordTable is the table of G/8, transposed so that 32 bits of all entries of
-// a row fill four registers. AVX2 can permute only that width by a vector of indexes.
-type halfWordTable struct {
-	// rows is indexed by row, coordinate and half-word. Each value is XORed with that of identity.
-	rows [(scalarBitCount + secretWindowBitsAVX2) / secretWindowBitsAVX2][3][8]permutedHalfWord
-	// identity holds the half-words for magnitude 0, in all lanes.
-	identity [3][8][laneCount]uint32
-}
+// halfWordRow is one row of the witness table, by coordinate and half-word. 32 bits of all its
+// entries fill four registers. AVX2 can permute only that width by a vector of indexes.
+type halfWordRow [len(affineAddend{})][8][1 << (secretWindowBitsAVX2 - 1) / laneCount][laneCount]uint32
 
-// permutedHalfWord holds the half-word for magnitude m at index m − 1.
-type permutedHalfWord [4][laneCount]uint32
-
-var getHalfWordTable = sync.OnceValue(func() *halfWordTable {
-	source, table := newWitnessTable(secretWindowBitsAVX2), new(halfWordTable)
-	for coordinate := range table.identity {
-		for k := range table.identity[coordinate] {
-			identity := binary.LittleEndian.Uint32(source.getRow(0)[0][coordinate][4*k:])
-			for lane := range laneCount {
-				table.identity[coordinate][k][lane] = identity
-			}
-			for rowIndex := range table.rows {
-				for i, entry := range source.getRow(uint(rowIndex))[1:] {
-					table.rows[rowIndex][coordinate][k][i/laneCount][i%laneCount] = binary.LittleEndian.Uint32(entry[coordinate][4*k:]) ^ identity
+var getHalfWordTable = sync.OnceValue(func() []halfWordRow {
+	source, table := getWitnessTable(), make([]halfWordRow, countWindows(secretWindowBitsAVX2))
+	for rowIndex := range table {
+		for magnitude, entry := range source.getRow(uint(rowIndex)) {
+			for coordinate := range entry {
+				for k := range table[rowIndex][coordinate] {
+					table[rowIndex][coordinate][k][magnitude/laneCount][magnitude%laneCount] = binary.LittleEndian.Uint32(entry[coordinate][4*k:])
 				}
 			}
 		}
@@ -51,24 +39,23 @@ func asHalfWords(values *[laneCount]uint32) *archsimd.Uint32x8 {
 }
 
 //go:noinline
-func selectMultiplesAVX2(q *addendLanes, table *halfWordTable, rowIndex uint, magnitudes uint64, halfCount int) {
+func selectMultiplesAVX2(q *addendLanes, row *halfWordRow, magnitudes uint64, halfCount int) {
 	one := archsimd.BroadcastUint32x8(1)
 	spread := archsimd.BroadcastUint64x4(magnitudes).AsUint32x8().Permute(*asHalfWords(&magnitudeHalfWords))
-	indexes := spread.ShiftRight(*asHalfWords(&magnitudeHalfWordShifts)).And(archsimd.BroadcastUint32x8(0xff)).Sub(one)
-	// The mask of a register is all ones in the lanes whose entry it holds. None holds magnitude 0.
+	indexes := spread.ShiftRight(*asHalfWords(&magnitudeHalfWordShifts))
+	// The mask of a register is all ones in the lanes whose entry it holds.
 	firstIndexes := indexes.And(archsimd.BroadcastUint32x8(0xff &^ (laneCount - 1)))
 	computeMask := func(register uint32) archsimd.Uint32x8 {
 		return firstIndexes.Xor(archsimd.BroadcastUint32x8(register * laneCount)).Sub(one).AsInt32x8().ShiftAllRight(31).AsUint32x8()
 	}
 	mask0, mask1, mask2, mask3 := computeMask(0), computeMask(1), computeMask(2), computeMask(3)
-	row := &table.rows[rowIndex]
 	for coordinate := range row {
 		selected := (*[8]archsimd.Uint32x8)(unsafe.Pointer(&q[coordinate])) // The element is its own scratch space.
 		for k := range selected {
 			registers := (*[4]archsimd.Uint32x8)(unsafe.Pointer(&row[coordinate][k]))
 			low := registers[0].Permute(indexes).And(mask0).Xor(registers[1].Permute(indexes).And(mask1))
 			high := registers[2].Permute(indexes).And(mask2).Xor(registers[3].Permute(indexes).And(mask3))
-			selected[k] = low.Xor(high).Xor(*asHalfWords(&table.identity[coordinate][k]))
+			selected[k] = low.Xor(high)
 		}
 	}
 	for coordinate := range q {

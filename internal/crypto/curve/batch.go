@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 
 	"filippo.io/edwards25519"
+	fp "github.com/cloudflare/circl/math/fp25519"
 
 	"github.com/purlane/custody/internal/crypto/curve/freelist"
 )
@@ -16,18 +17,23 @@ const weightSize = 16
 //
 // The aᵢ and Pᵢ are handled in variable time.
 type Batch struct {
-	generatorScalar edwards25519.Scalar
-	hasSecret       bool
+	// The right side is sum, the first termCount terms, and the terms of the curve library's points.
+	terms          [maxTermsPerSum]term
+	scalars        [maxTermsPerSum]Scalar
+	termCount      int
+	sum            Point
+	libraryScalars []Scalar
+	libraryPoints  []edwards25519.Point
 
-	// The right side is sum and the first termCount terms.
-	sum       Point
-	scalars   [maxAddendCount]scalarBits
-	points    [maxAddendCount]Point
-	termCount int
+	generatorScalar Scalar
+	hasSecret       bool
 
 	randomness      [128 * weightSize]byte
 	unusedByteCount int
 }
+
+// term starts with the Affine encoding of a point. sumTerms may overwrite all of it.
+type term [4]fp.Elt
 
 var batches freelist.List[Batch]
 
@@ -40,7 +46,7 @@ func NewBatch() *Batch {
 
 // DrawWeight returns the weight of an equation whose left side is the identity. The
 // caller multiplies the right side by that weight and passes it to AddTerm.
-func (b *Batch) DrawWeight() (weight edwards25519.Scalar) {
+func (b *Batch) DrawWeight() Scalar {
 	if b.unusedByteCount == 0 {
 		rand.Read(b.randomness[:])
 		b.unusedByteCount = len(b.randomness)
@@ -49,66 +55,93 @@ func (b *Batch) DrawWeight() (weight edwards25519.Scalar) {
 	var encoding [ScalarSize]byte
 	copy(encoding[:weightSize], b.randomness[b.unusedByteCount:])
 	encoding[weightSize-1] &= 0x7f // The signed digits then end at bit 128.
-	SetTruncatedScalar(&weight, &encoding)
-	return weight
+	return TruncateScalar(&encoding)
 }
 
 // AddPublicEquation is DrawWeight for an equation with the left side s·G.
-func (b *Batch) AddPublicEquation(s *edwards25519.Scalar) edwards25519.Scalar {
+func (b *Batch) AddPublicEquation(s Scalar) Scalar {
 	weight := b.DrawWeight()
-	b.generatorScalar.MultiplyAdd(&weight, s, &b.generatorScalar)
+	b.generatorScalar = weight.MultiplyAdd(s, b.generatorScalar)
 	return weight
 }
 
 // AddEquation is AddPublicEquation for an s that may be secret.
-func (b *Batch) AddEquation(s *edwards25519.Scalar) (weight edwards25519.Scalar) {
+func (b *Batch) AddEquation(s *edwards25519.Scalar) (weight Scalar) {
 	b.hasSecret = true
-	RunAndEraseStack(func() { weight = b.AddPublicEquation(s) })
+	RunAndEraseStack(func() { weight = b.AddPublicEquation(ConvertScalar(s)) })
 	return weight
 }
 
-// AddTerm adds scalar·point to the right side.
-func (b *Batch) AddTerm(scalar *edwards25519.Scalar, point *Point) {
-	if b.termCount == len(b.points) {
+// AddTerm adds scalar·point to the right side. point must be on the curve.
+func (b *Batch) AddTerm(scalar Scalar, point *Affine) {
+	if b.termCount == len(b.terms) {
 		b.flushTerms()
 	}
-	b.scalars[b.termCount].setScalar(scalar)
-	b.points[b.termCount] = *point
+	b.scalars[b.termCount] = scalar
+	b.terms[b.termCount][0], b.terms[b.termCount][1] = *point.getX(), *point.getY()
 	b.termCount++
+}
+
+// AddLibraryTerm is AddTerm for a point of the curve library.
+func (b *Batch) AddLibraryTerm(scalar Scalar, point *edwards25519.Point) {
+	b.libraryScalars, b.libraryPoints = append(b.libraryScalars, scalar), append(b.libraryPoints, *point)
+	if len(b.libraryPoints) == maxInversionSize {
+		b.encodeLibraryTerms()
+	}
+}
+
+func (b *Batch) encodeLibraryTerms() {
+	for i, point := range EncodeAll(b.libraryPoints) {
+		b.AddTerm(b.libraryScalars[i], &point)
+	}
+	b.libraryScalars, b.libraryPoints = b.libraryScalars[:0], b.libraryPoints[:0]
 }
 
 func (b *Batch) flushTerms() {
 	w := acquireWorkspace()
 	defer releaseWorkspace(w)
-	sum := w.sumTerms(b.scalars[:b.termCount], b.points[:b.termCount])
+	sum := w.sumTerms(b.scalars[:b.termCount], b.terms[:b.termCount])
 	b.sum.addPoint(&sum)
 	b.termCount = 0
 }
 
 // Verify reports whether all equations hold. The batch must not be used again.
 func (b *Batch) Verify() bool {
+	left, right := b.computeSides()
+	return left.Equal(&right) == 1
+}
+
+// VerifyTimesCofactor is Verify for 8 times each equation, so the Pᵢ may have any order.
+// A caller can pass witnesses, and so check equations about the points that they stand for.
+func (b *Batch) VerifyTimesCofactor() bool {
+	left, right := b.computeSides()
+	return left.MultByCofactor(&left).Equal(right.MultByCofactor(&right)) == 1
+}
+
+// computeSides releases the batch.
+func (b *Batch) computeSides() (left, right edwards25519.Point) {
 	defer batches.Put(b)
-	var left, right edwards25519.Point
 	if b.hasSecret {
 		var witness Affine
-		ComputeWitnesses(witness[:], func(group []byte, _ int) { copy(group, b.generatorScalar.Bytes()) })
+		ComputeWitnesses(witness[:], func(secrets []Scalar, _ int) { secrets[0] = b.generatorScalar })
 		if DecodeAffine(&left, &witness) != nil {
 			panic(faultMessage)
 		}
 		left.MultByCofactor(&left)
 	} else {
-		product := multiplyGeneratorPublicly(&b.generatorScalar)
+		product := multiplyGeneratorPublicly(b.generatorScalar)
 		product.storePoint(&left)
 	}
-	b.generatorScalar = edwards25519.Scalar{}
+	b.generatorScalar = Scalar{}
+	b.encodeLibraryTerms()
 	b.flushTerms()
 	b.sum.storePoint(&right)
-	return left.Equal(&right) == 1
+	return left, right
 }
 
 // multiplyGeneratorPublicly returns scalar·G, in variable time.
-func multiplyGeneratorPublicly(scalar *edwards25519.Scalar) Point {
-	if scalar.Equal(edwards25519.NewScalar()) == 1 {
+func multiplyGeneratorPublicly(scalar Scalar) Point {
+	if scalar == (Scalar{}) {
 		return identityPoint
 	}
 	w := acquireWorkspace()

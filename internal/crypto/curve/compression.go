@@ -16,7 +16,7 @@ func CompressEncodings(affine []byte) []byte {
 }
 
 // ExpandEncodings reverses CompressEncodings, with one square root for each point. An
-// encoding of no point yields coordinates that DecodePoints refuses. It takes variable time.
+// encoding of no point yields coordinates that are not on the curve. It takes variable time.
 func ExpandEncodings(compressed []byte) []byte {
 	affine := make([]byte, 2*len(compressed))
 	w := acquireWorkspace()

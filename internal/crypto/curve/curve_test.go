@@ -97,17 +97,16 @@ func BenchmarkOperations(b *testing.B) {
 	var product edwards25519.Point
 	measureOperation("generator/library", func(s []*edwards25519.Scalar) { product.ScalarBaseMult(s[0]) })
 	for _, n := range []int{1, 2, 3, 8, 16, 24, 128} {
-		inputs, products, values, encodings := convertPoints(points[:n]), make([]Point, n), make([]edwards25519.Scalar, n), make([]byte, n*AffineSize)
+		inputs, products, values, encodings := convertPoints(points[:n]), make([]Affine, n), make([]Scalar, n), make([]byte, n*AffineSize)
 		measureOperation(fmt.Sprintf("n=%d/witnesses", n), func(s []*edwards25519.Scalar) { ComputeWitnesses(encodings, CopySecrets(copyScalars(s))) })
 		measureOperation(fmt.Sprintf("n=%d/products", n), func(s []*edwards25519.Scalar) {
-			copy(values, copyScalars(s))
-			MultiplyPoints(products, values, inputs)
+			AddMultiples(convertScalars(s[:n]), LocateInSlice(products), LocateInSlice(inputs), LocateInSlice(inputs))
 		})
 		measureOperation(fmt.Sprintf("n=%d/sum/library", n), func(s []*edwards25519.Scalar) { product.VarTimeMultiScalarMult(s[:n], points[:n]) })
 		measureOperation(fmt.Sprintf("n=%d/sum/batch", n), func(s []*edwards25519.Scalar) {
 			batch := NewBatch()
 			for i := range n {
-				batch.AddTerm(s[i], &inputs[i])
+				batch.AddTerm(ConvertScalar(s[i]), &inputs[i])
 			}
 			batch.Verify()
 		})

@@ -1,10 +1,6 @@
 package curve
 
-import (
-	"encoding/binary"
-
-	"filippo.io/edwards25519"
-)
+import "encoding/binary"
 
 // scalarBitCount is the bit length of the group order.
 const scalarBitCount = 253
@@ -13,11 +9,7 @@ const scalarBitCount = 253
 // one bit below it and end above it.
 type scalarBits [1 + ScalarSize + 7]byte
 
-func (s *scalarBits) setScalar(scalar *edwards25519.Scalar) { s.setBytes(scalar.Bytes()) }
-
-func (s *scalarBits) setBytes(encoding []byte) {
-	*(*[ScalarSize]byte)(s[1:]) = [ScalarSize]byte(encoding)
-}
+func (s *scalarBits) setScalar(scalar Scalar) { scalar.StoreBytes((*[ScalarSize]byte)(s[1:])) }
 
 // readBitCount is the number of valid bits in a result of getWindow.
 const readBitCount = 57
@@ -50,28 +42,43 @@ func (d laneDigits) getMagnitude(lane int) uint8 { return uint8(d.magnitudes >> 
 // scalarLanes holds one scalar for each lane.
 type scalarLanes [laneCount]scalarBits
 
-// loadScalars calls setScalar for the first count lanes. The others repeat the last one.
-func (s *scalarLanes) loadScalars(count int, setScalar func(bits *scalarBits, lane int)) {
+// loadScalars sets the lanes to group, which has a scalar for at least the first.
+func (s *scalarLanes) loadScalars(group []Scalar) {
 	for lane := range s {
-		if lane < count {
-			setScalar(&s[lane], lane)
-		} else {
-			s[lane] = s[lane-1]
-		}
+		s[lane].setScalar(*getLaneValue(group, lane))
 	}
 }
 
-// getDigits returns the digit at index of each scalar, in constant time. It is
-// recodeWindow on each byte of a word, so windowBits is at most 7.
-func (s *scalarLanes) getDigits(index, windowBits uint) laneDigits {
-	const lowBits = 0x0101010101010101
-	var windows uint64
-	for lane := range s {
-		windows = windows>>8 | s[lane].getWindow(index*windowBits)<<56
+// lowBits has the lowest bit of each byte.
+const lowBits = 0x0101010101010101
+
+// gatherWindows returns the low byte of getWindow(position) of each lane.
+func (s *scalarLanes) gatherWindows(position uint) uint64 {
+	offset, shift := min((position+7)/8, ScalarSize), (position+7)%8
+	readFourLanes := func(first int) uint64 {
+		read := func(lane int) uint64 { return uint64(binary.LittleEndian.Uint16(s[first+lane][offset:])) }
+		return (read(0) | read(2)<<16 | read(4)<<32 | read(6)<<48) >> shift & 0x00ff00ff00ff00ff
 	}
+	return readFourLanes(0) | readFourLanes(1)<<8
+}
+
+// packSigns moves the lowest bit of byte i, which has no other, to bit i.
+func packSigns(signBits uint64) laneMask { return laneMask(signBits * 0x0102040810204080 >> 56) }
+
+// getDigits returns the digit at index of each scalar. It is recodeWindow on each byte
+// of a word, so windowBits is at most 7.
+func (s *scalarLanes) getDigits(index, windowBits uint) laneDigits {
+	windows := s.gatherWindows(index * windowBits)
 	windowBits %= 8
 	signBits := windows >> windowBits & lowBits
 	windows = (windows ^ signBits*0xff) & (lowBits<<windowBits - lowBits)
-	// The multiplication moves the bit of byte i to bit 56 + i.
-	return laneDigits{(windows + lowBits) >> 1 & (0x7f * lowBits), laneMask(signBits * 0x0102040810204080 >> 56)}
+	return laneDigits{(windows + lowBits) >> 1 & (0x7f * lowBits), packSigns(signBits)}
+}
+
+// getCenteredDigits returns the window at index of each scalar, less (2^windowBits − 1)/2, in constant
+// time. Such a digit is never 0: it is ±(magnitude + 1/2). windowBits is at most 8.
+func (s *scalarLanes) getCenteredDigits(index, windowBits uint) laneDigits {
+	windows, magnitudeBits := s.gatherWindows(index*windowBits+1), (windowBits-1)%8
+	signBits := ^windows >> magnitudeBits & lowBits
+	return laneDigits{(windows ^ signBits*0xff) & (lowBits<<magnitudeBits - lowBits), packSigns(signBits)}
 }

@@ -134,9 +134,9 @@ func TestVerifyWithTableMatchesStandardLibraryOnNonCanonicalEncodings(t *testing
 }
 
 func TestBatchRejectsErrorsThatCancelUnderEqualWeights(t *testing.T) {
-	one, generator := NewSmallScalar(1), &generatorPoint
+	one, generator := NewSmallScalar(1), edwards25519.NewGeneratorPoint()
 	// One draw of randomness holds 128 weights; the distances span several draws.
-	for _, distance := range []int{1, 31, 127, 128, maxTerms, maxAddendCount} {
+	for _, distance := range []int{1, 31, 127, 128, maxTerms, maxTermsPerSum} {
 		batch := NewBatch()
 		for i := range distance + 1 {
 			leftSide := one
@@ -147,14 +147,14 @@ func TestBatchRejectsErrorsThatCancelUnderEqualWeights(t *testing.T) {
 				leftSide = NewSmallScalar(2)
 			}
 			weight := batch.AddEquation(leftSide)
-			batch.AddTerm(&weight, generator)
+			batch.AddLibraryTerm(weight, generator)
 		}
 		if batch.Verify() {
 			t.Errorf("batch with opposite errors in equations 0 and %d passed", distance)
 		}
 	}
 	first, second := NewBatch().AddEquation(one), NewBatch().AddEquation(one)
-	if first.Equal(&second) == 1 {
+	if first == second {
 		t.Error("two batches have the same first weight")
 	}
 }
@@ -165,24 +165,12 @@ func TestWeightsHave127UniformBits(t *testing.T) {
 	var setCounts [127]int
 	for range sampleCount {
 		weight := batch.DrawWeight()
-		value := decodeInteger([32]byte(weight.Bytes()))
+		value := decodeInteger([32]byte(weight.ConvertToLibrary().Bytes()))
 		for bit := range setCounts {
 			setCounts[bit] += int(value.Bit(bit))
 		}
 	}
 	if slices.Min(setCounts[:]) < sampleCount/2-256 || slices.Max(setCounts[:]) > sampleCount/2+256 {
 		t.Errorf("the bits of %d weights are set %d times, expected about half", sampleCount, setCounts)
-	}
-}
-
-func TestPublicReductionMatchesLibraryAtEachBit(t *testing.T) {
-	for bit := range 512 {
-		for _, fill := range []byte{0, 0xff} {
-			wide := [64]byte(bytes.Repeat([]byte{fill}, 64))
-			wide[bit/8] ^= 1 << (bit % 8)
-			if actual, expected := reducePublicWide(&wide), reduceWide(&wide); actual.Equal(&expected) != 1 {
-				t.Fatalf("%x has a wrong remainder", wide)
-			}
-		}
 	}
 }

@@ -36,6 +36,9 @@ var (
 // Affine is the encoding x ‖ y of a point; both are canonical and little-endian.
 type Affine [AffineSize]byte
 
+func (a *Affine) getX() *fp.Elt { return (*fp.Elt)(a[:32]) }
+func (a *Affine) getY() *fp.Elt { return (*fp.Elt)(a[32:]) }
+
 // Compress returns the RFC 8032 encoding of the same point.
 func (a *Affine) Compress() [CompressedSize]byte {
 	compressed := [CompressedSize]byte(a[32:])
@@ -43,19 +46,24 @@ func (a *Affine) Compress() [CompressedSize]byte {
 	return compressed
 }
 
-// EncodeAll is EncodePoints for points of the curve library.
+// Encode is EncodeAll for one point.
+func Encode(point *edwards25519.Point) Affine { return EncodeAll([]edwards25519.Point{*point})[0] }
+
+// EncodeAll returns the encoding of each point of the curve library.
 func EncodeAll(points []edwards25519.Point) []Affine {
 	converted, encodings := make([]Point, len(points)), make([]Affine, len(points))
 	for i := range points {
 		converted[i].setPoint(&points[i])
 	}
-	EncodePoints(encodings, converted)
+	w := acquireWorkspace()
+	defer releaseWorkspace(w)
+	w.encodePoints(len(points), w.newPointLoader(converted), LocateInSlice(encodings))
 	return encodings
 }
 
-// DecodeAffine is DecodePoints for one point of the curve library.
+// DecodeAffine sets point to the curve point, of any order, whose canonical encoding is data.
 func DecodeAffine(point *edwards25519.Point, data *Affine) error {
-	if !isCanonical((*fp.Elt)(data[:32])) || !isCanonical((*fp.Elt)(data[32:])) {
+	if !isCanonical(data.getX()) || !isCanonical(data.getY()) {
 		return errNonCanonical
 	}
 	var x, y, t field.Element

@@ -1,36 +1,43 @@
 package curve
 
-import (
-	"slices"
-
-	"filippo.io/edwards25519"
-)
-
 // fixedBaseTable multiplies one point B without doublings: entry j of row i is
-// j·2^(windowBits·i)·B, for each magnitude j of a signed digit.
+// 2^(windowBits·i)·(F + j·B), for each magnitude j of a signed digit. F is the first entry.
 type fixedBaseTable struct {
 	windowBits, rowLength uint
 	entries               []affineAddend
 }
 
+// newFixedBaseTable returns the table for the digits of recodeWindow.
 func newFixedBaseTable(base *Point, windowBits uint) *fixedBaseTable {
-	rowCount, rowLength := int(countWindows(windowBits)), 1<<(windowBits-1)+1
-	rowBases, rowBase := make([]Point, rowCount), *base
+	return buildTable(identityPoint, *base, windowBits, 1<<(windowBits-1)+1)
+}
+
+func buildTable(firstEntry, base Point, windowBits, rowLength uint) *fixedBaseTable {
+	rowCount := countWindows(windowBits)
+	table := &fixedBaseTable{windowBits, rowLength, make([]affineAddend, rowCount*rowLength)}
+	firstEntries, rowBases := make([]Point, rowCount), make([]Point, rowCount)
 	for i := range rowBases {
-		rowBases[i] = rowBase
-		rowBase.doublePoint(windowBits)
+		firstEntries[i], rowBases[i] = firstEntry, base
+		firstEntry.doublePoint(windowBits)
+		base.doublePoint(windowBits)
 	}
-	multiples, column := make([]Point, rowCount*rowLength), slices.Repeat([]Point{identityPoint}, rowCount)
-	for j := range rowLength {
-		for i := range column {
-			multiples[i*rowLength+j] = column[i]
-		}
-		AddPoints(column, rowBases)
-	}
-	table := &fixedBaseTable{windowBits, uint(rowLength), make([]affineAddend, len(multiples))}
+	multiples := make([]Point, len(table.entries))
 	w := acquireWorkspace()
 	defer releaseWorkspace(w)
-	w.computeAddends(table.entries, multiples)
+	for start, end := range w.iterateGroups(len(rowBases)) {
+		w.loadPoints(&w.point, firstEntries[start:end])
+		w.loadPoints(&w.operand, rowBases[start:end])
+		for j := range rowLength {
+			w.storePoints(w.points[:], &w.point)
+			for lane, multiple := range w.points[:end-start] {
+				multiples[uint(start+lane)*rowLength+j] = multiple
+			}
+			w.addLanes(&w.point, &w.operand, 0)
+		}
+	}
+	w.normalizePoints(len(multiples), w.newPointLoader(multiples), func(start, end int) {
+		w.storeAddends(func(lane int) *affineAddend { return getLaneValue(table.entries[start:end], lane) })
+	})
 	return table
 }
 
@@ -41,7 +48,7 @@ func (t *fixedBaseTable) getRow(index uint) []affineAddend {
 // copyEntries copies the signed entries whose sum is scalar·B to w.addends, from
 // offset on, and returns the next offset. scalar must be public. A table is rarely
 // in the cache, and without arithmetic between the loads their misses overlap.
-func (w *workspace) copyEntries(offset int, table *fixedBaseTable, scalar *edwards25519.Scalar) int {
+func (w *workspace) copyEntries(offset int, table *fixedBaseTable, scalar Scalar) int {
 	var bits scalarBits
 	bits.setScalar(scalar)
 	for i := range countWindows(table.windowBits) {
@@ -52,19 +59,17 @@ func (w *workspace) copyEntries(offset int, table *fixedBaseTable, scalar *edwar
 	return offset
 }
 
-// addRuns splits the first entryCount of w.addends into runs of equal length, and
-// adds one run to each point of group.
-func (w *workspace) addRuns(group []Point, entryCount int) {
-	runLength := entryCount / len(group)
-	w.activeLaneCount = len(group)
-	w.loadPoints(&w.point, group)
+// addRuns splits the first entryCount of w.addends into runCount runs of equal length, and
+// adds one run to each lane of p. Further active lanes repeat the last run.
+func (w *workspace) addRuns(p *pointLanes, runCount, entryCount int) {
+	runLength := entryCount / runCount
 	var sources [len(affineAddend{})]laneAddresses
 	// A vector backend reads every lane of a register that has an active one.
-	loadedLaneCount := (len(group) + countParallelLanes() - 1) / countParallelLanes() * countParallelLanes()
+	loadedLaneCount := (w.activeLaneCount + countParallelLanes() - 1) / countParallelLanes() * countParallelLanes()
 	for i := range runLength {
 		var signs laneMask
 		for lane := range loadedLaneCount {
-			index := min(lane, len(group)-1)*runLength + i
+			index := min(lane, runCount-1)*runLength + i
 			entry := &w.addends[index]
 			sources[0][lane], sources[1][lane], sources[2][lane] = &entry[0], &entry[1], &entry[2]
 			signs |= w.addendSigns[index] << lane
@@ -72,18 +77,17 @@ func (w *workspace) addRuns(group []Point, entryCount int) {
 		for coordinate := range sources {
 			w.loadElement(&w.addend[coordinate], &sources[coordinate])
 		}
-		w.addAddend(&w.point, signs)
+		w.addAddend(p, &w.addend, signs)
 	}
-	w.storePoints(group, &w.point)
 }
 
 // sumEntries returns the sum of the first entryCount of w.addends, a multiple of laneCount.
 func (w *workspace) sumEntries(entryCount int) Point {
 	partialSums := w.points[:countParallelLanes()]
-	for i := range partialSums {
-		partialSums[i] = identityPoint
-	}
-	w.addRuns(partialSums, entryCount)
+	w.activeLaneCount = len(partialSums)
+	w.loadPoints(&w.point, []Point{identityPoint})
+	w.addRuns(&w.point, len(partialSums), entryCount)
+	w.storePoints(partialSums, &w.point)
 	for i := 1; i < len(partialSums); i++ {
 		partialSums[0].addPoint(&partialSums[i])
 	}

@@ -45,12 +45,12 @@ type cachedPoint struct {
 
 var (
 	identityPoint     = Point{y: fp.Elt{1}, z: fp.Elt{1}}
-	generatorPoint    = *NewPoint(edwards25519.NewGeneratorPoint())
+	generatorPoint    = *newPoint(edwards25519.NewGeneratorPoint())
 	completedIdentity = completedPoint{y: fp.Elt{1}, denominators: [2]fp.Elt{{1}, {1}}}
 )
 
-// NewPoint converts a point of the curve library.
-func NewPoint(point *edwards25519.Point) *Point {
+// newPoint converts a point of the curve library.
+func newPoint(point *edwards25519.Point) *Point {
 	p := new(Point)
 	p.setPoint(point)
 	return p

@@ -42,31 +42,78 @@ func (w *workspace) storePoints(group []Point, p *pointLanes) {
 	w.storeElement(&destinations.t, &p.t)
 }
 
-// addAddend adds w.addend to p, or subtracts it in the lanes that signs selects.
-// It overwrites w.addend. signs must be public.
-func (w *workspace) addAddend(p *pointLanes, signs laneMask) {
+// loadAffine sets p.x and p.y to the points from start to end, and p.z to 1. It does not set p.t.
+func (w *workspace) loadAffine(p *pointLanes, locatePoint LocatePoint, start, end int) {
+	x, y := locateCoordinates(locatePoint, start, end)
+	w.loadElement(&p.x, &x)
+	w.loadElement(&p.y, &y)
+	p.z = w.one
+}
+
+// loadExtended is loadAffine, and also sets p.t.
+func (w *workspace) loadExtended(p *pointLanes, locatePoint LocatePoint, start, end int) {
+	w.loadAffine(p, locatePoint, start, end)
+	w.setProduct(&p.t, &p.x, &p.y)
+}
+
+func locateCoordinates(locatePoint LocatePoint, start, end int) (x, y laneAddresses) {
+	for lane := range laneCount {
+		encoding := locatePoint(min(start+lane, end-1))
+		x[lane], y[lane] = encoding.getX(), encoding.getY()
+	}
+	return x, y
+}
+
+// storeAddends writes the affine points of w.point, in which t is x·y.
+func (w *workspace) storeAddends(locateAddend func(lane int) *affineAddend) {
+	w.setProduct(&w.addend[0], &w.point.y, &w.half)
+	w.setProduct(&w.addend[1], &w.point.x, &w.half)
+	w.setProduct(&w.addend[2], &w.point.t, &w.curveD)
+	w.setSumAndDifference(&w.addend[0], &w.addend[1])
+	var destinations [len(affineAddend{})]laneAddresses
+	for lane := range laneCount {
+		addend := locateAddend(lane)
+		destinations[0][lane], destinations[1][lane], destinations[2][lane] = &addend[0], &addend[1], &addend[2]
+	}
+	for coordinate := range destinations {
+		w.storeElement(&destinations[coordinate], &w.addend[coordinate])
+	}
+}
+
+// addAddend adds q to p, or subtracts it in the lanes that signs selects.
+// It overwrites q. signs must be public.
+func (w *workspace) addAddend(p *pointLanes, q *addendLanes, signs laneMask) {
 	if signs != 0 {
-		w.addSecretAddend(p, signs)
+		w.addSecretAddend(p, q, signs)
 		return
 	}
-	w.beginAddition(p)
+	w.beginAddition(p, q)
 	w.finishAddition(p)
 }
 
 // addSecretAddend is addAddend in constant time.
-func (w *workspace) addSecretAddend(p *pointLanes, signs laneMask) {
-	w.swapLanes(&w.addend[0], &w.addend[1], signs)
-	w.beginAddition(p)
+func (w *workspace) addSecretAddend(p *pointLanes, q *addendLanes, signs laneMask) {
+	w.swapLanes(&q[0], &q[1], signs)
+	w.beginAddition(p, q)
 	w.swapLanes(&p.z, &w.f, signs)
 	w.finishAddition(p)
 }
 
-// beginAddition and finishAddition together add w.addend to p.
-func (w *workspace) beginAddition(p *pointLanes) {
-	sum, difference, t2d := &w.addend[0], &w.addend[1], &w.addend[2]
+// setSecretAddend is addSecretAddend for a p that is the identity.
+func (w *workspace) setSecretAddend(p *pointLanes, q *addendLanes, signs laneMask) {
+	w.swapLanes(&q[0], &q[1], signs)
+	w.setDifference(&p.x, &q[0], &q[1])
+	w.setSum(&p.y, &q[0], &q[1])
+	p.z = w.one
+	w.setProduct(&p.t, &p.x, &p.y)
+}
+
+// beginAddition and finishAddition together add q to p.
+func (w *workspace) beginAddition(p *pointLanes, q *addendLanes) {
+	sum, difference, t2d := &q[0], &q[1], &q[2]
 	e, f, g, h := &w.e, &w.f, &p.z, &w.h
-	w.setProduct(f, &p.t, t2d)
 	w.setSumAndDifference(&p.y, &p.x)
+	w.setProduct(f, &p.t, t2d)
 	w.setProduct(h, &p.y, sum)
 	w.setProduct(e, &p.x, difference)
 	w.setSumAndDifference(g, f)
@@ -88,7 +135,7 @@ func (w *workspace) addLanes(p, q *pointLanes, signs laneMask) {
 	w.setSum(&w.addend[0], &q.y, &q.x)
 	w.setDifference(&w.addend[1], &q.y, &q.x)
 	w.setSum(&p.z, &p.z, &p.z)
-	w.addAddend(p, signs)
+	w.addAddend(p, &w.addend, signs)
 }
 
 // doubleLanes multiplies p by 2^count, for a positive count.
@@ -117,7 +164,7 @@ func (w *workspace) findZeroLanes(x *element) (mask laneMask) {
 	destinations := locateElements(values[:])
 	w.storeElement(&destinations, x)
 	for lane := range w.activeLaneCount {
-		if values[lane] == (fp.Elt{}) {
+		if loadUint256((*[fp.Size]byte)(&values[lane])) == (uint256{}) {
 			mask |= 1 << lane
 		}
 	}

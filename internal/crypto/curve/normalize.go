@@ -2,38 +2,42 @@ package curve
 
 import fp "github.com/cloudflare/circl/math/fp25519"
 
-// normalizePoints calls storeGroup for each group points[start:end], with its affine
-// x, y and x·y in w.point. Many points share one inversion (Montgomery's trick).
+// computeGroup sets x, y and z of the lanes of p to the points from start to end.
+type computeGroup func(p *pointLanes, start, end int)
+
+// normalizePoints computes count points, and calls storeGroup for each group of them, with its
+// affine x, y and x·y in w.point.
+func (w *workspace) normalizePoints(count int, compute computeGroup, storeGroup func(start, end int)) {
+	for offset := 0; offset < count; offset += maxInversionSize {
+		chunkSize := min(maxInversionSize, count-offset)
+		for start, end := range w.iterateGroups(chunkSize) {
+			compute(&w.groups[start/laneCount], offset+start, offset+end)
+		}
+		w.normalizeGroups(offset, chunkSize, storeGroup)
+	}
+}
+
+// normalizeGroups is normalizePoints for the points in w.groups, of which the first has the index
+// offset. They share one inversion (Montgomery's trick).
 //
 // It takes constant time. It checks the curve equation, so that an arithmetic or
 // memory fault stops the process before the result is used.
-func (w *workspace) normalizePoints(points []Point, storeGroup func(start, end int)) {
-	for offset := 0; offset < len(points); offset += maxInversionSize {
-		chunk := points[offset:min(offset+maxInversionSize, len(points))]
-		groupCount := (len(chunk) + laneCount - 1) / laneCount
-		p := &w.point
-		w.activeLaneCount = min(laneCount, len(chunk))
-		w.prefixes[0] = w.one
-		for i := range groupCount {
-			sources := locatePoints(chunk[i*laneCount:])
-			w.loadElement(&p.z, &sources.z)
-			w.setProduct(&w.prefixes[i+1], &w.prefixes[i], &p.z)
+func (w *workspace) normalizeGroups(offset, count int, storeGroup func(start, end int)) {
+	groups, p := w.groups[:(count+laneCount-1)/laneCount], &w.point
+	w.prefixes[0] = w.one
+	for i := range groups {
+		w.setProduct(&w.prefixes[i+1], &w.prefixes[i], &groups[i].z)
+	}
+	w.setInverse(&w.inverse, &w.prefixes[len(groups)])
+	for i := len(groups) - 1; i >= 0; i-- {
+		w.setProduct(&w.f, &w.inverse, &w.prefixes[i])
+		w.setProduct(&w.inverse, &w.inverse, &groups[i].z)
+		w.setProduct(&p.x, &groups[i].x, &w.f)
+		w.setProduct(&p.y, &groups[i].y, &w.f)
+		if w.completeAffine(p) != 0 {
+			panic(faultMessage)
 		}
-		w.setInverse(&w.inverse, &w.prefixes[groupCount])
-		for i := groupCount - 1; i >= 0; i-- {
-			sources := locatePoints(chunk[i*laneCount:])
-			w.setProduct(&w.f, &w.inverse, &w.prefixes[i])
-			w.loadElement(&p.x, &sources.x)
-			w.loadElement(&p.y, &sources.y)
-			w.loadElement(&p.z, &sources.z)
-			w.setProduct(&p.x, &p.x, &w.f)
-			w.setProduct(&p.y, &p.y, &w.f)
-			w.setProduct(&w.inverse, &w.inverse, &p.z)
-			if w.completeAffine(p) != 0 {
-				panic(faultMessage)
-			}
-			storeGroup(offset+i*laneCount, offset+min((i+1)*laneCount, len(chunk)))
-		}
+		storeGroup(offset+i*laneCount, offset+min((i+1)*laneCount, count))
 	}
 }
 
@@ -57,32 +61,19 @@ func (w *workspace) setInverse(z, x *element) {
 	w.loadElement(z, &addresses)
 }
 
-// encodePoints writes the encoding of points[i] to locateEncoding(i).
-func (w *workspace) encodePoints(points []Point, locateEncoding func(index int) *Affine) {
-	w.normalizePoints(points, func(start, end int) {
-		var x, y laneAddresses
-		for lane := range laneCount {
-			encoding := locateEncoding(min(start+lane, end-1))
-			x[lane], y[lane] = (*fp.Elt)(encoding[:32]), (*fp.Elt)(encoding[32:])
-		}
-		w.storeElement(&x, &w.point.x)
-		w.storeElement(&y, &w.point.y)
-	})
+// newPointLoader returns the computeGroup that reads points.
+func (w *workspace) newPointLoader(points []Point) computeGroup {
+	return func(p *pointLanes, start, end int) { w.loadPoints(p, points[start:end]) }
 }
 
-// computeAddends sets addends[i] to points[i].
-func (w *workspace) computeAddends(addends []affineAddend, points []Point) {
-	w.normalizePoints(points, func(start, end int) {
-		w.setProduct(&w.addend[0], &w.point.y, &w.half)
-		w.setProduct(&w.addend[1], &w.point.x, &w.half)
-		w.setProduct(&w.addend[2], &w.point.t, &w.curveD)
-		w.setSumAndDifference(&w.addend[0], &w.addend[1])
-		for coordinate := range w.addend {
-			var destinations laneAddresses
-			for lane := range destinations {
-				destinations[lane] = &getLaneValue(addends[start:end], lane)[coordinate]
-			}
-			w.storeElement(&destinations, &w.addend[coordinate])
-		}
-	})
+// encodePoints computes count points, and writes the one at index i to locateResult(i).
+func (w *workspace) encodePoints(count int, compute computeGroup, locateResult LocatePoint) {
+	w.normalizePoints(count, compute, func(start, end int) { w.storeAffine(locateResult, start, end) })
+}
+
+// storeAffine writes x and y of w.point to the results from start to end.
+func (w *workspace) storeAffine(locateResult LocatePoint, start, end int) {
+	x, y := locateCoordinates(locateResult, start, end)
+	w.storeElement(&x, &w.point.x)
+	w.storeElement(&y, &w.point.y)
 }

@@ -4,40 +4,28 @@ import (
 	"errors"
 	"math/bits"
 
-	"filippo.io/edwards25519"
 	fp "github.com/cloudflare/circl/math/fp25519"
 )
 
-// The functions in this file apply one operation to each index of their slices,
-// which have equal lengths. An output may be the same slice as an input.
+// The functions in this file apply one operation to each index below count. A result may have the
+// address of an operand of the same index. Only those that return an error accept untrusted points.
 
 var (
 	errNonCanonical = errors.New("point has a non-canonical coordinate")
 	errNotOnCurve   = errors.New("point is not on the curve")
 )
 
-// DecodePoints sets points[i] to the curve point, of any order, whose Affine
-// encoding starts at data[i·stride]. On failure it returns the index of an invalid one.
-func DecodePoints(points []Point, data []byte, stride int) (invalidIndex int, err error) {
-	for i := range points {
-		p, encoding := &points[i], (*Affine)(data[i*stride:])
-		p.x, p.y, p.z = fp.Elt(encoding[:32]), fp.Elt(encoding[32:]), fp.Elt{1}
-		if !isCanonical(&p.x) || !isCanonical(&p.y) {
-			return i, errNonCanonical
-		}
-	}
-	w := acquireWorkspace()
-	defer releaseWorkspace(w)
-	for start, end := range w.iterateGroups(len(points)) {
-		addresses := locatePoints(points[start:end])
-		w.loadElement(&w.point.x, &addresses.x)
-		w.loadElement(&w.point.y, &addresses.y)
-		if invalidLanes := w.completeAffine(&w.point); invalidLanes != 0 {
-			return start + bits.TrailingZeros8(uint8(invalidLanes)), errNotOnCurve
-		}
-		w.storeElement(&addresses.t, &w.point.t)
-	}
-	return 0, nil
+// LocatePoint returns the address of the point at index.
+type LocatePoint func(index int) *Affine
+
+// LocateInBytes locates the points that start at each multiple of stride in data.
+func LocateInBytes(data []byte, stride int) LocatePoint {
+	return func(index int) *Affine { return (*Affine)(data[index*stride:]) }
+}
+
+// LocateInSlice locates the elements of points.
+func LocateInSlice(points []Affine) LocatePoint {
+	return func(index int) *Affine { return &points[index] }
 }
 
 // isCanonical reports whether coordinate is below the modulus 2²⁵⁵ − 19.
@@ -50,62 +38,104 @@ func isCanonical(coordinate *fp.Elt) bool {
 	return reduced == *coordinate
 }
 
-// EncodePoints sets encodings[i] to the encoding of points[i].
-func EncodePoints(encodings []Affine, points []Point) {
-	w := acquireWorkspace()
-	defer releaseWorkspace(w)
-	w.encodePoints(points, func(index int) *Affine { return &encodings[index] })
+// loadUntrusted is loadExtended, and returns the index of a point that is not canonical or not on the curve.
+func (w *workspace) loadUntrusted(p *pointLanes, locatePoint LocatePoint, start, end int) (invalidIndex int, err error) {
+	for index := start; index < end; index++ {
+		if point := locatePoint(index); !isCanonical(point.getX()) || !isCanonical(point.getY()) {
+			return index, errNonCanonical
+		}
+	}
+	w.loadAffine(p, locatePoint, start, end)
+	if invalidLanes := w.completeAffine(p); invalidLanes != 0 {
+		return start + bits.TrailingZeros8(uint8(invalidLanes)), errNotOnCurve
+	}
+	return 0, nil
 }
 
-// FindSmallOrder returns the index of the first point P for which 8·P is the identity,
-// or −1. Points of order 1, 2 and 4 have xy = 0, and points of order 8 have x² + y² = 0.
-func FindSmallOrder(points []Point) int {
+// CheckWitnesses returns the index of a witness W that is not the canonical encoding of a curve point, or
+// for which 8·W is the identity. Points of order 1, 2 and 4 have xy = 0, and points of order 8 have x² + y² = 0.
+func CheckWitnesses(count int, locateWitness LocatePoint) (invalidIndex int, err error) {
 	w := acquireWorkspace()
 	defer releaseWorkspace(w)
-	for start, end := range w.iterateGroups(len(points)) {
-		w.loadPoints(&w.point, points[start:end])
+	for start, end := range w.iterateGroups(count) {
+		if index, err := w.loadUntrusted(&w.point, locateWitness, start, end); err != nil {
+			return index, err
+		}
 		w.setSquare(&w.g, &w.point.x)
 		w.setSquare(&w.h, &w.point.y)
 		w.setSum(&w.h, &w.h, &w.g)
 		w.setProduct(&w.h, &w.h, &w.point.t)
 		if zeroLanes := w.findZeroLanes(&w.h); zeroLanes != 0 {
-			return start + bits.TrailingZeros8(uint8(zeroLanes))
+			return start + bits.TrailingZeros8(uint8(zeroLanes)), errSmallOrder
 		}
 	}
-	return -1
+	return 0, nil
 }
 
-// ClearCofactors sets elements[i] to 8·witnesses[i].
-func ClearCofactors(elements, witnesses []Point) {
+// ClearCofactors sets each result to 8 times its witness, which may have any order. If one is not the
+// canonical encoding of a curve point, it returns the index of such a witness, and no result is valid.
+func ClearCofactors(count int, locateResult, locateWitness LocatePoint) (invalidIndex int, err error) {
 	w := acquireWorkspace()
 	defer releaseWorkspace(w)
-	for start, end := range w.iterateGroups(len(witnesses)) {
-		w.loadPoints(&w.point, witnesses[start:end])
-		w.doubleLanes(&w.point, 3)
-		w.storePoints(elements[start:end], &w.point)
-	}
+	w.encodePoints(count, func(p *pointLanes, start, end int) {
+		if err == nil {
+			invalidIndex, err = w.loadUntrusted(p, locateWitness, start, end)
+		}
+		if err != nil {
+			w.loadPoints(p, []Point{identityPoint})
+			return
+		}
+		w.doubleLanes(p, 3)
+	}, locateResult)
+	return invalidIndex, err
 }
 
-// AddPoints adds operands[i] to points[i].
-func AddPoints(points, operands []Point) { accumulatePoints(points, operands, 0) }
-
-// SubtractPoints subtracts operands[i] from points[i].
-func SubtractPoints(points, operands []Point) { accumulatePoints(points, operands, ^laneMask(0)) }
-
-func accumulatePoints(points, operands []Point, signs laneMask) {
-	w := acquireWorkspace()
-	defer releaseWorkspace(w)
-	for start, end := range w.iterateGroups(len(points)) {
-		w.loadPoints(&w.point, points[start:end])
-		w.loadPoints(&w.operand, operands[start:end])
-		w.addLanes(&w.point, &w.operand, signs)
-		w.storePoints(points[start:end], &w.point)
-	}
+// SumPoints sets each result to the sum of its terms, of which there is at least one.
+func SumPoints(count int, locateResult LocatePoint, terms []LocatePoint) {
+	combinePoints(count, locateResult, terms, 0)
 }
 
-// MultiplyPoints sets products[i] to scalars[i]·points[i], in variable time.
-func MultiplyPoints(products []Point, scalars []edwards25519.Scalar, points []Point) {
+// SubtractPoints sets each result to its minuend less its subtrahend.
+func SubtractPoints(count int, locateResult, locateMinuend, locateSubtrahend LocatePoint) {
+	combinePoints(count, locateResult, []LocatePoint{locateMinuend, locateSubtrahend}, ^laneMask(0))
+}
+
+// combinePoints applies signs to all terms but the first.
+func combinePoints(count int, locateResult LocatePoint, terms []LocatePoint, signs laneMask) {
 	w := acquireWorkspace()
 	defer releaseWorkspace(w)
-	w.multiplyPoints(products, scalars, points)
+	w.encodePoints(count, func(p *pointLanes, start, end int) {
+		w.loadExtended(p, terms[0], start, end)
+		for _, locateTerm := range terms[1:] {
+			w.loadExtended(&w.operand, locateTerm, start, end)
+			w.addLanes(p, &w.operand, signs)
+		}
+	}, locateResult)
+}
+
+// AddMultiples sets result i to addend i + scalars[i]·point i, in variable time.
+func AddMultiples(scalars []Scalar, locateResult, locateAddend, locatePoint LocatePoint) {
+	w := acquireWorkspace()
+	defer releaseWorkspace(w)
+	w.encodePoints(len(scalars), func(p *pointLanes, start, end int) {
+		w.loadExtended(p, locatePoint, start, end)
+		w.multiplyLanes(p, scalars[start:end])
+		w.loadExtended(&w.operand, locateAddend, start, end)
+		w.addLanes(p, &w.operand, 0)
+	}, locateResult)
+}
+
+// AddGeneratorMultiples sets result i to addend i + scalars[i]·G, in variable time.
+func AddGeneratorMultiples(scalars []Scalar, locateResult, locateAddend LocatePoint) {
+	table := getWideGeneratorTable()
+	w := acquireWorkspace()
+	defer releaseWorkspace(w)
+	w.encodePoints(len(scalars), func(p *pointLanes, start, end int) {
+		entryCount := 0
+		for _, scalar := range scalars[start:end] {
+			entryCount = w.copyEntries(entryCount, table, scalar)
+		}
+		w.loadExtended(p, locateAddend, start, end)
+		w.addRuns(p, end-start, entryCount)
+	}, locateResult)
 }

@@ -13,11 +13,18 @@ import (
 )
 
 // batchSizes covers short and full groups, and both sides of each size limit.
-var batchSizes = []int{1, 2, 4, 5, 7, 8, 9, 15, 16, 17, 39, 40, maxTerms, maxTerms + 1, 339, 340, maxInversionSize + 1, maxAddendCount, maxAddendCount + 13}
+var batchSizes = []int{1, 2, 4, 5, 7, 8, 9, 15, 16, 17, 32, 33, 39, 40, rowGroupCount*laneCount + 1, maxTerms, maxTerms + 1, 339, 340, maxInversionSize + 1, maxTermsPerSum, maxTermsPerSum + 13}
 
-func convertPoints(points []*edwards25519.Point) (converted []Point) {
+func convertPoints(points []*edwards25519.Point) (converted []Affine) {
 	for _, point := range points {
-		converted = append(converted, *NewPoint(point))
+		converted = append(converted, encodeWithLibrary(point))
+	}
+	return converted
+}
+
+func convertScalars(scalars []*edwards25519.Scalar) (converted []Scalar) {
+	for _, scalar := range scalars {
+		converted = append(converted, ConvertScalar(scalar))
 	}
 	return converted
 }
@@ -35,12 +42,11 @@ func encodeWithLibrary(point *edwards25519.Point) Affine {
 	return Affine(slices.Concat(x.Multiply(x, inverse).Bytes(), y.Multiply(y, inverse).Bytes()))
 }
 
-func requireEqualPoints(t *testing.T, operation string, actual []Point, getExpected func(index int) *edwards25519.Point) {
+func requireEqualPoints(t *testing.T, operation string, actual []Affine, getExpected func(index int) *edwards25519.Point) {
 	t.Helper()
 	var converted edwards25519.Point
 	for i := range actual {
-		actual[i].storePoint(&converted)
-		if converted.Equal(getExpected(i)) != 1 {
+		if DecodeAffine(&converted, &actual[i]) != nil || converted.Equal(getExpected(i)) != 1 {
 			t.Fatalf("%s: result %d of %d differs from the library's", operation, i, len(actual))
 		}
 	}
@@ -49,6 +55,7 @@ func requireEqualPoints(t *testing.T, operation string, actual []Point, getExpec
 func TestMultiplicationsMatchLibrary(t *testing.T) {
 	scalars := listTestScalars()
 	points := slices.Repeat(listTestPoints(t), len(scalars)/8)[:len(scalars)]
+	allInputs := convertPoints(points)
 	var expectedWitnesses []byte
 	var expectedProducts []*edwards25519.Point
 	var secrets []*edwards25519.Scalar
@@ -66,20 +73,36 @@ func TestMultiplicationsMatchLibrary(t *testing.T) {
 				t.Fatalf("the %d witnesses from index %d differ from the library's", count, start)
 			}
 
-			values, inputs := copyScalars(scalars[start:][:count]), convertPoints(points[start:][:count])
+			values, inputs := convertScalars(scalars[start:][:count]), allInputs[start:][:count]
 			batch, expectedSum := NewBatch(), edwards25519.NewIdentityPoint()
 			for i := range inputs {
-				batch.AddTerm(&values[i], &inputs[i])
+				batch.AddTerm(values[i], &inputs[i])
 				expectedSum.Add(expectedSum, expectedProducts[start+i])
 			}
 			batch.flushTerms()
-			requireEqualPoints(t, "sum of terms", []Point{batch.sum}, func(int) *edwards25519.Point { return expectedSum })
-			if batch.Verify() != IsIdentity(expectedSum) {
-				t.Fatalf("the verdict on the %d terms from index %d is wrong", count, start)
+			var sum edwards25519.Point
+			batch.sum.storePoint(&sum)
+			if sum.Equal(expectedSum) != 1 || batch.Verify() != IsIdentity(expectedSum) {
+				t.Fatalf("the sum or the verdict of the %d terms from index %d is wrong", count, start)
 			}
 
-			MultiplyPoints(inputs, values, inputs)
-			requireEqualPoints(t, "MultiplyPoints", inputs, func(i int) *edwards25519.Point { return expectedProducts[start+i] })
+			results := slices.Clone(inputs)
+			AddMultiples(values, LocateInSlice(results), LocateInSlice(inputs), LocateInSlice(results))
+			requireEqualPoints(t, "AddMultiples", results, func(i int) *edwards25519.Point { return sum.Add(expectedProducts[start+i], points[start+i]) })
+		}
+	}
+}
+
+func TestOnlyVerifyTimesCofactorIgnoresSmallOrderComponents(t *testing.T) {
+	points := listTestPoints(t)
+	for i, point := range points[:16] {
+		createBatch := func() *Batch {
+			batch := NewBatch()
+			batch.AddLibraryTerm(ConvertScalar(NewSmallScalar(1)), point)
+			return batch
+		}
+		if createBatch().Verify() != (i == 0) || createBatch().VerifyTimesCofactor() != (i < 8) {
+			t.Errorf("test point %d has a wrong verdict", i)
 		}
 	}
 }
@@ -91,26 +114,21 @@ func TestPointOperationsMatchLibrary(t *testing.T) {
 		lefts, rights = append(lefts, testPoints...), append(rights, slices.Repeat([]*edwards25519.Point{right}, len(testPoints))...)
 	}
 	var expected edwards25519.Point
+	allPoints, locateOperand := convertPoints(lefts), LocateInSlice(convertPoints(rights))
 	for _, size := range batchSizes {
 		size = min(size, len(lefts))
-		points, operands, encodings := convertPoints(lefts[:size]), convertPoints(rights[:size]), make([]Affine, size)
-		AddPoints(points, operands)
-		requireEqualPoints(t, "AddPoints", points, func(i int) *edwards25519.Point { return expected.Add(lefts[i], rights[i]) })
-		SubtractPoints(points, operands)
-		requireEqualPoints(t, "SubtractPoints", points, func(i int) *edwards25519.Point { return lefts[i] })
-		EncodePoints(encodings, points)
-		var data []byte
-		for i, encoding := range encodings {
-			data = append(data, encoding[:]...)
-			if encoding != encodeWithLibrary(lefts[i]) {
-				t.Fatalf("encoding %d of %d differs from the library's", i, size)
-			}
+		points := slices.Clone(allPoints[:size])
+		locatePoint := LocateInSlice(points)
+		SumPoints(size, locatePoint, []LocatePoint{locatePoint, locateOperand, locateOperand})
+		SubtractPoints(size, locatePoint, locatePoint, locateOperand)
+		requireEqualPoints(t, "SumPoints", points, func(i int) *edwards25519.Point { return expected.Add(lefts[i], rights[i]) })
+		SubtractPoints(size, locatePoint, locatePoint, locateOperand)
+		if !slices.Equal(points, allPoints[:size]) {
+			t.Fatalf("one of %d encodings differs from the library's", size)
 		}
-		if index, err := DecodePoints(operands, data, AffineSize); err != nil {
+		if index, err := ClearCofactors(size, locatePoint, locatePoint); err != nil {
 			t.Fatalf("point %d: %v", index, err)
 		}
-		requireEqualPoints(t, "DecodePoints", operands, func(i int) *edwards25519.Point { return lefts[i] })
-		ClearCofactors(points, points)
 		requireEqualPoints(t, "ClearCofactors", points, func(i int) *edwards25519.Point { return expected.MultByCofactor(lefts[i]) })
 	}
 }
@@ -119,26 +137,31 @@ func TestValidationCoversEveryLane(t *testing.T) {
 	testPoints := listTestPoints(t)
 	for count := 1; count <= 2*laneCount+1; count++ {
 		valid, encoding := convertPoints(testPoints[8:][:count]), encodeWithLibrary(testPoints[9])
-		if index := FindSmallOrder(valid); index != -1 {
-			t.Fatalf("point %d is reported to have small order", index)
+		if index, err := CheckWitnesses(count, LocateInSlice(valid)); err != nil {
+			t.Fatalf("point %d: %v", index, err)
 		}
 		for expected := range count {
 			for _, torsion := range convertPoints(testPoints[:8]) {
-				if index := FindSmallOrder(slices.Replace(slices.Clone(valid), expected, expected+1, torsion)); index != expected {
-					t.Fatalf("FindSmallOrder of %d points returned %d, expected %d", count, index, expected)
+				index, err := CheckWitnesses(count, LocateInSlice(slices.Replace(slices.Clone(valid), expected, expected+1, torsion)))
+				if index != expected || !errors.Is(err, errSmallOrder) {
+					t.Fatalf("CheckWitnesses of %d points returned %d and %v, expected %d", count, index, err, expected)
 				}
 			}
 			for offset, expectedErr := range map[int]error{0: errNotOnCurve, 32: errNotOnCurve, 31: errNonCanonical, 63: errNonCanonical} {
 				data := bytes.Repeat(encoding[:], count)
 				data[expected*AffineSize+offset] ^= 0x80
-				if index, err := DecodePoints(make([]Point, count), data, AffineSize); index != expected || !errors.Is(err, expectedErr) {
-					t.Fatalf("byte %d of point %d of %d: got index %d and error %v", offset, expected, count, index, err)
+				if index, err := CheckWitnesses(count, LocateInBytes(data, AffineSize)); index != expected || !errors.Is(err, expectedErr) {
+					t.Fatalf("CheckWitnesses, byte %d of point %d of %d: got index %d and error %v", offset, expected, count, index, err)
+				}
+				if index, err := ClearCofactors(count, LocateInSlice(make([]Affine, count)), LocateInBytes(data, AffineSize)); index != expected || !errors.Is(err, expectedErr) {
+					t.Fatalf("ClearCofactors, byte %d of point %d of %d: got index %d and error %v", offset, expected, count, index, err)
 				}
 			}
 			for _, corrupt := range []Point{{}, {x: generatorPoint.y, y: generatorPoint.y, z: generatorPoint.z}} {
-				requirePanic(t, func() {
-					EncodePoints(make([]Affine, count), slices.Replace(slices.Clone(valid), expected, expected+1, corrupt))
-				})
+				w, points := acquireWorkspace(), slices.Repeat([]Point{generatorPoint}, count)
+				points[expected] = corrupt
+				requirePanic(t, func() { w.encodePoints(count, w.newPointLoader(points), LocateInSlice(make([]Affine, count))) })
+				releaseWorkspace(w)
 			}
 		}
 	}
@@ -160,10 +183,10 @@ func TestHashToScalarsMatchesStandardLibrary(t *testing.T) {
 	lengths := slices.Insert(rand.New(source).Perm(600), 5, len(data))
 	for _, size := range batchSizes {
 		for chunk := range slices.Chunk(lengths, size) {
-			scalars := make([]edwards25519.Scalar, len(chunk))
+			scalars := make([]Scalar, len(chunk))
 			HashToScalars(scalars, func(buffer []byte, i int) []byte { return append(buffer, data[len(data)-chunk[i]:]...) })
 			for i, length := range chunk {
-				if scalars[i] != HashToScalar(data[len(data)-length:]) {
+				if scalars[i] != ConvertScalar(new(HashToScalar(data[len(data)-length:]))) {
 					t.Fatalf("input %d of %d, with %d bytes, has a wrong hash", i, len(chunk), length)
 				}
 			}

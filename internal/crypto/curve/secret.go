@@ -2,6 +2,7 @@ package curve
 
 import (
 	"runtime"
+	"sync"
 
 	"filippo.io/edwards25519"
 )
@@ -10,21 +11,36 @@ import (
 // address depends on them. Projective coordinates reveal bits of the scalar, so only
 // affine encodings leave it.
 
-// newWitnessTable returns the multiples of G/8, which is the witness of the generator.
-func newWitnessTable(windowBits uint) *fixedBaseTable {
-	cofactorInverse := new(edwards25519.Scalar).Invert(NewSmallScalar(8))
-	return newFixedBaseTable(NewPoint(new(edwards25519.Point).ScalarBaseMult(cofactorInverse)), windowBits)
+// witnessTable holds multiples of G/8, which is the witness of the generator, for the
+// digits of getCenteredDigits. Those of s + offset sum to s.
+type witnessTable struct {
+	*fixedBaseTable
+	offset Scalar
 }
 
-// DeriveSecrets fills group with the canonical encodings of the secret scalars from
-// firstIndex on. firstIndex is even.
-type DeriveSecrets func(group []byte, firstIndex int)
+var getWitnessTable = sync.OnceValue(func() witnessTable { return newWitnessTable(getSecretWindowBits()) })
 
-// CopySecrets returns the DeriveSecrets that yields secrets.
-func CopySecrets(secrets []edwards25519.Scalar) DeriveSecrets {
-	return func(group []byte, firstIndex int) {
-		for i := range len(group) / ScalarSize {
-			copy(group[i*ScalarSize:], secrets[firstIndex+i].Bytes())
+func newWitnessTable(windowBits uint) witnessTable {
+	invertSmall := func(value uint8) *edwards25519.Scalar { return new(edwards25519.Scalar).Invert(NewSmallScalar(value)) }
+	divideGenerator := func(divisor uint8) Point {
+		return *newPoint(new(edwards25519.Point).ScalarBaseMult(invertSmall(divisor)))
+	}
+	// offset has 1/2 at the position of each bit of each window.
+	offset, half := Scalar{}, ConvertScalar(invertSmall(2))
+	for range countWindows(windowBits) * windowBits {
+		offset = offset.Add(offset).Add(half)
+	}
+	return witnessTable{buildTable(divideGenerator(16), divideGenerator(8), windowBits, 1<<(windowBits-1)), offset}
+}
+
+// DeriveSecrets fills secrets with those from firstIndex on. firstIndex is even.
+type DeriveSecrets func(secrets []Scalar, firstIndex int)
+
+// CopySecrets returns the DeriveSecrets that yields source.
+func CopySecrets(source []edwards25519.Scalar) DeriveSecrets {
+	return func(secrets []Scalar, firstIndex int) {
+		for i := range secrets {
+			secrets[i] = ConvertScalar(&source[firstIndex+i])
 		}
 	}
 }
@@ -42,35 +58,57 @@ func ComputeWitnesses(encodings []byte, deriveSecrets DeriveSecrets) {
 }
 
 func (w *workspace) computeWitnesses(encodings []byte, deriveSecrets DeriveSecrets) {
+	locateResult, rowCount := LocateInBytes(encodings, AffineSize), countWindows(getSecretWindowBits())
 	for offset, count := 0, len(encodings)/AffineSize; offset < count; offset += maxInversionSize {
-		products := w.points[:min(count-offset, maxInversionSize)]
-		deriveSecrets(w.secrets[:len(products)*ScalarSize], offset)
-		for start := 0; start < len(products); start += rowGroupCount * laneCount {
-			end := min(start+rowGroupCount*laneCount, len(products))
-			w.multiplyGenerator(products[start:end], w.secrets[start*ScalarSize:], countWindows(w.getSecretWindowBits()))
+		secrets := w.secrets[:min(count-offset, maxInversionSize)]
+		deriveSecrets(secrets, offset)
+		w.activeLaneCount = min(laneCount, len(secrets))
+		for start := 0; start < len(secrets); start += rowGroupCount * laneCount {
+			w.multiplyGenerator(w.groups[start/laneCount:], secrets[start:min(start+rowGroupCount*laneCount, len(secrets))], rowCount)
 		}
-		w.encodePoints(products, func(index int) *Affine { return (*Affine)(encodings[(offset+index)*AffineSize:]) })
+		w.normalizeGroups(offset, len(secrets), func(start, end int) { w.storeAffine(locateResult, start, end) })
 	}
 }
 
-// rowGroupCount is the number of groups that use a row of the table while it is in the first-level cache.
-const rowGroupCount = 8
+const (
+	// rowGroupCount is the number of groups that use a row of the table while it is in the first-level cache.
+	rowGroupCount = 16
+	// selectionGroupCount is the number of groups for which one call reads a row.
+	selectionGroupCount = 4
+)
 
-// multiplyGenerator sets each product to G/8 times the low windowCount digits of its secret.
-func (w *workspace) multiplyGenerator(products []Point, secrets []byte, windowCount uint) {
-	for start, end := range w.iterateGroups(len(products)) {
-		w.scalars[start/laneCount].loadScalars(end-start, func(bits *scalarBits, lane int) { bits.setBytes(secrets[(start+lane)*ScalarSize:]) })
-		w.loadPoints(&w.sums[start/laneCount], []Point{identityPoint})
+// selectionMagnitudes has the magnitudes of laneDigits for each group of a selection.
+type selectionMagnitudes [selectionGroupCount]uint64
+
+// multiplyGenerator sets the lanes of products to G/8 times the secrets, if rowCount covers
+// the whole table. It overwrites secrets.
+func (w *workspace) multiplyGenerator(products []pointLanes, secrets []Scalar, rowCount uint) {
+	table := getWitnessTable()
+	for i, secret := range secrets {
+		secrets[i] = secret.Add(table.offset)
 	}
-	for i := range windowCount {
-		for start := range w.iterateGroups(len(products)) {
-			digits := w.scalars[start/laneCount].getDigits(i, w.getSecretWindowBits())
-			w.selectGeneratorMultiples(&w.addend, i, digits)
-			w.addSecretAddend(&w.sums[start/laneCount], digits.signs)
+	products = products[:(len(secrets)+laneCount-1)/laneCount]
+	for group := range products {
+		w.scalars[group].loadScalars(secrets[group*laneCount:])
+	}
+	for rowIndex := range rowCount {
+		for first := 0; first < len(products); first += selectionGroupCount {
+			sums := products[first:min(first+selectionGroupCount, len(products))]
+			var magnitudes selectionMagnitudes
+			var signs [selectionGroupCount]laneMask
+			for i := range sums {
+				digits := w.scalars[first+i].getCenteredDigits(rowIndex, table.windowBits)
+				magnitudes[i], signs[i] = digits.magnitudes, digits.signs
+			}
+			w.selectGeneratorMultiples(&w.selected, len(sums), rowIndex, &magnitudes)
+			for i := range sums {
+				if rowIndex == 0 {
+					w.setSecretAddend(&sums[i], &w.selected[i], signs[i])
+				} else {
+					w.addSecretAddend(&sums[i], &w.selected[i], signs[i])
+				}
+			}
 		}
-	}
-	for start, end := range w.iterateGroups(len(products)) {
-		w.storePoints(products[start:end], &w.sums[start/laneCount])
 	}
 }
 
@@ -78,12 +116,14 @@ func (w *workspace) multiplyGenerator(products []Point, secrets []byte, windowCo
 // Go cannot name a register, so it then runs the same kernels on a zero scalar, which
 // overwrites the registers that they use and the backend's own temporaries.
 func (w *workspace) eraseTemporaries(pointCount int) {
+	groupCount := (pointCount + laneCount - 1) / laneCount
 	w.temporaries = temporaries{}
-	clear(w.secrets[:pointCount*ScalarSize])
-	clear(w.points[:pointCount])
-	clear(w.prefixes[:(pointCount+laneCount-1)/laneCount+1])
-	w.multiplyGenerator(w.points[:1], new([ScalarSize]byte)[:], 1)
-	w.completeAffine(&w.sums[0])
+	clear(w.secrets[:pointCount])
+	clear(w.groups[:groupCount])
+	clear(w.prefixes[:groupCount+1])
+	w.activeLaneCount = 1
+	w.multiplyGenerator(w.groups[:], make([]Scalar, 1), 2)
+	w.completeAffine(&w.groups[0])
 }
 
 // erasedStackSize is the stack depth that RunAndEraseStack erases.

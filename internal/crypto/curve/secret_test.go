@@ -11,9 +11,8 @@ import (
 	"time"
 	"unsafe"
 
-	"filippo.io/edwards25519"
-
 	"github.com/purlane/custody/internal/crypto/curve/stacktest"
+	"github.com/purlane/custody/internal/crypto/sha2"
 )
 
 // Two runs that differ only in their secrets must leave the same bytes in the
@@ -22,13 +21,12 @@ func TestComputeWitnessesLeavesNoSecret(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // A collection could move the stack.
 	w := acquireWorkspace()
 	releaseWorkspace(w) // ComputeWitnesses acquires it next.
-	for _, count := range []int{1, 2, 19, maxInversionSize + 3} {
+	for _, count := range []int{1, 2, 19, 41, maxInversionSize + 3} {
 		encodings, seed := make([]byte, count*AffineSize), new([2]byte)
-		deriveSecrets := func(group []byte, firstIndex int) {
-			for i := range len(group) / ScalarSize {
+		deriveSecrets := func(secrets []Scalar, firstIndex int) {
+			for i := range secrets {
 				seed[1] = byte(firstIndex + i)
-				secret := HashToScalar(seed[:])
-				copy(group[i*ScalarSize:], secret.Bytes())
+				secrets[i] = ConvertScalar(new(HashToScalar(seed[:])))
 			}
 		}
 		for isErased, runOperation := range map[bool]func(){
@@ -61,16 +59,16 @@ func TestComputeWitnessesLeavesNoSecret(t *testing.T) {
 // measureLeakage times runOperation on a fixed and on random secrets, in random order.
 // It returns the largest |t| of Welch's test over several percentile cutoffs, as in
 // "Dude, is my code constant time?" by Reparaz, Balasch and Verbauwhede.
-func measureLeakage(fixed *edwards25519.Scalar, runOperation func(secrets *[laneCount]edwards25519.Scalar)) (largestT float64) {
+func measureLeakage(fixed Scalar, runOperation func(secrets *[laneCount]Scalar)) (largestT float64) {
 	const sampleCount = 150_000
 	source := rand.NewChaCha8([32]byte{})
-	classes, inputs, durations := make([]uint64, sampleCount), make([][laneCount]edwards25519.Scalar, sampleCount), make([]float64, sampleCount)
+	classes, inputs, durations := make([]uint64, sampleCount), make([][laneCount]Scalar, sampleCount), make([]float64, sampleCount)
 	var wide [64]byte
 	for i := range inputs {
 		classes[i] = source.Uint64() % 2
 		for lane := range inputs[i] {
 			_, _ = source.Read(wide[:])
-			inputs[i][lane] = [2]edwards25519.Scalar{*fixed, reduceWide(&wide)}[classes[i]]
+			inputs[i][lane] = [2]Scalar{fixed, ReduceDigest(&wide)}[classes[i]]
 		}
 	}
 	for i := range inputs {
@@ -98,32 +96,51 @@ func measureLeakage(fixed *edwards25519.Scalar, runOperation func(secrets *[lane
 	return largestT
 }
 
-func TestComputeWitnessesTakesConstantTime(t *testing.T) {
+func TestSecretOperationsTakeConstantTime(t *testing.T) {
 	if os.Getenv("CUSTODY_TIMING") == "" {
 		t.Skip("set CUSTODY_TIMING=1 to run the statistical timing test")
 	}
-	const threshold = 4.5
 	var encodings [laneCount * AffineSize]byte
-	computeWitnesses := func(secrets *[laneCount]edwards25519.Scalar) {
-		ComputeWitnesses(encodings[:], CopySecrets(secrets[:]))
+	var encoded [laneCount][ScalarSize]byte
+	for name, runOperation := range map[string]func(secrets *[laneCount]Scalar){
+		"witnesses": func(secrets *[laneCount]Scalar) {
+			ComputeWitnesses(encodings[:], func(destination []Scalar, _ int) { copy(destination, secrets[:]) })
+		},
+		"hashes": func(secrets *[laneCount]Scalar) {
+			sha2.Sum512Secrets(laneCount, func(input []byte, i int) []byte {
+				secrets[i].StoreBytes(&encoded[i])
+				return append(input, encoded[i][:]...)
+			}, func(i int, digest *[64]byte) { copy(encoded[i][:], digest[:]) })
+		},
+		"scalars": func(secrets *[laneCount]Scalar) {
+			for i, secret := range secrets {
+				secret.Add(secrets[0]).MultiplyAdd(secret, secrets[1]).StoreBytes(&encoded[i])
+				_, _ = DecodeScalar(&encoded[i])
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) { checkLeakage(t, runOperation) })
 	}
+}
+
+func checkLeakage(t *testing.T, runOperation func(secrets *[laneCount]Scalar)) {
+	const threshold = 4.5
 	// The control does one more addition, about the time of a cache miss, if the first
 	// secret has a nonzero low byte.
-	leakLowByte := func(secrets *[laneCount]edwards25519.Scalar) {
-		computeWitnesses(secrets)
-		if sum := identityPoint; secrets[0].Bytes()[0] != 0 {
+	leakLowByte := func(secrets *[laneCount]Scalar) {
+		runOperation(secrets)
+		if sum := identityPoint; byte(secrets[0].value.w0) != 0 {
 			sum.addPoint(&generatorPoint)
 		}
 	}
-	hashed := HashToScalar(nil)
-	for name, fixed := range map[string]*edwards25519.Scalar{"zero": NewSmallScalar(0), "hashed": &hashed} {
-		statistic := measureLeakage(fixed, computeWitnesses)
+	for name, fixed := range map[string]Scalar{"zero": {}, "hashed": ConvertScalar(new(HashToScalar(nil)))} {
+		statistic := measureLeakage(fixed, runOperation)
 		t.Logf("%s, %s secret: |t| = %.1f", DescribeBackend(), name, statistic)
 		if statistic > threshold {
 			t.Errorf("|t| exceeds %.1f", threshold)
 		}
 	}
-	statistic := measureLeakage(NewSmallScalar(0), leakLowByte)
+	statistic := measureLeakage(Scalar{}, leakLowByte)
 	t.Logf("control: |t| = %.1f", statistic)
 	if statistic <= threshold {
 		t.Error("the control's leak is not detected, so the machine is too noisy for this test")

@@ -11,7 +11,7 @@ import (
 // of a row, which doubles with each bit.
 const (
 	scannedWindowBits = 5
-	scannedRowLength  = 1<<(scannedWindowBits-1) + 1
+	scannedRowLength  = 1 << (scannedWindowBits - 1)
 )
 
 // scannedColumn holds half of the words of each entry of a row, XORed with those of
@@ -22,7 +22,7 @@ type scannedColumn [scannedRowLength][6]uint64
 type scannedTable [(scalarBitCount + scannedWindowBits) / scannedWindowBits][2]scannedColumn
 
 var getScannedTable = sync.OnceValue(func() *scannedTable {
-	source, table := newWitnessTable(scannedWindowBits), new(scannedTable)
+	source, table := getWitnessTable(), new(scannedTable)
 	for rowIndex := range table {
 		for j, entry := range source.getRow(uint(rowIndex)) {
 			for i := range 12 {
@@ -37,12 +37,15 @@ var getScannedTable = sync.OnceValue(func() *scannedTable {
 	return table
 })
 
-// getSecretWindowBits returns the width of the digits of selectGeneratorMultiples.
-func (*scalarBackend) getSecretWindowBits() uint { return scannedWindowBits }
+// selectGeneratorMultiples sets each lane of the first groupCount of selected to the entry, in one
+// row of the witness table, for its magnitude. It reads the whole row.
+func (b *scalarBackend) selectGeneratorMultiples(selected *[selectionGroupCount]addendLanes, groupCount int, rowIndex uint, magnitudes *selectionMagnitudes) {
+	for group := range groupCount {
+		b.scanRow(&selected[group], rowIndex, laneDigits{magnitudes: magnitudes[group]})
+	}
+}
 
-// selectGeneratorMultiples sets each lane of q to the entry, in one row of the
-// table of G/8, for the magnitude of its digit. It reads the whole row.
-func (b *scalarBackend) selectGeneratorMultiples(q *addendLanes, rowIndex uint, digits laneDigits) {
+func (b *scalarBackend) scanRow(q *addendLanes, rowIndex uint, digits laneDigits) {
 	row := &getScannedTable()[rowIndex]
 	var masks [scannedRowLength]uint64
 	for i := range b.activeLaneCount {

@@ -1,10 +1,6 @@
 package curve
 
-import (
-	"sync/atomic"
-
-	"filippo.io/edwards25519"
-)
+import "sync/atomic"
 
 const (
 	// narrowWindowBits gives a table of 51 rows, which takes 81 KiB.
@@ -34,7 +30,7 @@ var trackedKeys = newKeyCache[*trackedKey](maxTrackedKeys)
 type signatureCheck struct {
 	*SignedMessage
 	key      *trackedKey
-	response edwards25519.Scalar
+	response Scalar
 	isValid  *bool
 }
 
@@ -46,8 +42,9 @@ func VerifySignatures(batch []SignedMessage) []bool {
 	// The checks with a table fill checks from its start, and the others from its end.
 	checks, tableCount, otherStart := make([]signatureCheck, len(batch)), 0, len(batch)
 	for i := range batch {
-		check := signatureCheck{SignedMessage: &batch[i], key: countKeyUse(batch[i].PublicKey), isValid: &results[i]}
-		if check.key.negatedKey == nil || !decodeResponse(&check.response, check.Signature) {
+		response, isWellFormed := decodeResponse(batch[i].Signature)
+		check := signatureCheck{response: response, SignedMessage: &batch[i], key: countKeyUse(batch[i].PublicKey), isValid: &results[i]}
+		if check.key.negatedKey == nil || !isWellFormed {
 			continue
 		}
 		if check.key.negatedTable.Load() != nil {
@@ -67,31 +64,26 @@ func VerifySignatures(batch []SignedMessage) []bool {
 
 // runChecks compares each R with the encoding of s·G − c·A.
 func (w *workspace) runChecks(checks []signatureCheck, hasTables bool) {
-	challenges, sums := make([]edwards25519.Scalar, len(checks)), make([]Point, len(checks))
+	challenges, encodings := make([]Scalar, len(checks)), make([]Affine, len(checks))
 	HashToScalars(challenges, func(buffer []byte, i int) []byte {
 		return AppendChallengeInput(buffer, checks[i].Signature[:CompressedSize], checks[i].PublicKey[:], checks[i].Message)
 	})
-	for i := range sums {
-		sums[i] = identityPoint
-		if !hasTables {
-			sums[i] = *checks[i].key.negatedKey
-		}
-	}
-	if !hasTables {
-		w.multiplyPoints(sums, challenges, sums)
-	}
-	for start, end := range w.iterateGroups(len(checks)) {
+	w.encodePoints(len(checks), func(p *pointLanes, start, end int) {
 		entryCount := 0
-		for i := start; i < end; i++ {
-			entryCount = w.copyEntries(entryCount, getWideGeneratorTable(), &checks[i].response)
+		for lane, check := range checks[start:end] {
+			entryCount = w.copyEntries(entryCount, getWideGeneratorTable(), check.response)
+			w.points[lane] = *check.key.negatedKey
 			if hasTables {
-				entryCount = w.copyEntries(entryCount, checks[i].key.negatedTable.Load(), &challenges[i])
+				entryCount = w.copyEntries(entryCount, check.key.negatedTable.Load(), challenges[start+lane])
+				w.points[lane] = identityPoint
 			}
 		}
-		w.addRuns(sums[start:end], entryCount)
-	}
-	encodings := make([]Affine, len(checks))
-	w.encodePoints(sums, func(index int) *Affine { return &encodings[index] })
+		w.loadPoints(p, w.points[:end-start])
+		if !hasTables {
+			w.multiplyLanes(p, challenges[start:end])
+		}
+		w.addRuns(p, end-start, entryCount)
+	}, LocateInSlice(encodings))
 	for i, check := range checks {
 		*check.isValid = encodings[i].Compress() == [CompressedSize]byte(check.Signature)
 	}

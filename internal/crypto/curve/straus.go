@@ -3,7 +3,7 @@ package curve
 import (
 	"math/bits"
 
-	"filippo.io/edwards25519"
+	fp "github.com/cloudflare/circl/math/fp25519"
 )
 
 const (
@@ -29,12 +29,14 @@ type strausTables struct {
 	additionCounts [positionCount]uint16
 }
 
-// sumTerms returns Σ scalars[i]·points[i].
-func (m *strausTables) sumTerms(scalars []scalarBits, points []Point) Point {
+// sumTerms returns Σ scalars[i]·terms[i].
+func (m *strausTables) sumTerms(scalars []Scalar, terms []term) Point {
 	sum := identityPoint
-	for i := range points {
-		m.addTerm(&scalars[i], &points[i])
-		if m.termCount == maxTerms || i == len(points)-1 {
+	for i := range terms {
+		point := Point{x: terms[i][0], y: terms[i][1], z: fp.Elt{1}}
+		fp.Mul(&point.t, &point.x, &point.y)
+		m.addTerm(scalars[i], &point)
+		if m.termCount == maxTerms || i == len(terms)-1 {
 			partial := m.takeSum()
 			sum.addPoint(&partial)
 		}
@@ -42,17 +44,19 @@ func (m *strausTables) sumTerms(scalars []scalarBits, points []Point) Point {
 	return sum
 }
 
-// multiplyPoints sets products[i] to scalars[i]·points[i].
-func (m *strausTables) multiplyPoints(products []Point, scalars []edwards25519.Scalar, points []Point) {
-	var digits scalarBits
-	for i := range points {
-		digits.setScalar(&scalars[i])
-		m.addTerm(&digits, &points[i])
-		products[i] = m.takeSum()
+// multiplyEachLane is multiplyLanes, one lane at a time.
+func (w *workspace) multiplyEachLane(p *pointLanes, scalars []Scalar) {
+	w.storePoints(w.points[:], p)
+	for lane, scalar := range scalars {
+		w.straus.addTerm(scalar, &w.points[lane])
+		w.points[lane] = w.straus.takeSum()
 	}
+	w.loadPoints(p, w.points[:len(scalars)])
 }
 
-func (m *strausTables) addTerm(digits *scalarBits, point *Point) {
+func (m *strausTables) addTerm(scalar Scalar, point *Point) {
+	var digits scalarBits
+	digits.setScalar(scalar)
 	firstIndex := m.termCount * oddMultipleCount
 	m.termCount++
 	computeOddMultiples(m.oddMultiples[firstIndex:][:oddMultipleCount], point)

@@ -2,11 +2,7 @@
 
 package curve
 
-import (
-	"slices"
-
-	fp "github.com/cloudflare/circl/math/fp25519"
-)
+import "slices"
 
 // This file computes Σ scalars[i]·points[i] by Pippenger's bucket method, with one window
 // of the scalars in each lane. A lane adds its terms in descending order of their digits'
@@ -39,116 +35,170 @@ func selectPasses(termCount int) []uint {
 	return narrowPasses
 }
 
-// signedAddend is an affineAddend, and then the negation of its last coordinate.
-type signedAddend [4]fp.Elt
-
-// A termLink is twice the number of a term, plus 1 for a negative digit. The terms are numbered from 1.
+// A termLink is twice the index of a term, plus 1 for a negative digit.
 type termLink uint16
 
 type bucketTables struct {
-	terms [1 + maxAddendCount]signedAddend
-	// These hold a linked list of terms for each lane and magnitude, which ends with 0.
-	firstLinks [laneCount][maxBucketMagnitude + 1]termLink
-	nextLinks  [1 + maxAddendCount][laneCount]termLink
+	// digits holds each scalar plus the offset that makes its windows unsigned.
+	digits [maxTermsPerSum][4]uint64
+	// links holds the terms that each lane adds at each step of one pass.
+	links [maxTermsPerSum + 1][laneCount]termLink
+	// The suffix sums that are complete before a step are a linked list, which ends with 0. Its
+	// elements are a magnitude times laneCount, plus a lane.
+	firstSums [maxTermsPerSum + 1]uint16
+	nextSums  [(maxBucketMagnitude + 1) * laneCount]uint16
 }
 
-func (w *workspace) sumTerms(scalars []scalarBits, points []Point) Point {
+// sumTerms returns Σ scalars[i]·terms[i]. It may reorder both.
+func (w *workspace) sumTerms(scalars []Scalar, terms []term) Point {
 	minTermCount := minBucketTermCountAVX2
 	if isAVX512Enabled {
 		minTermCount = minBucketTermCountAVX512
 	}
-	if !isVectorEnabled || len(points) < minTermCount {
-		return w.straus.sumTerms(scalars, points)
+	if !isVectorEnabled || len(terms) < minTermCount {
+		return w.straus.sumTerms(scalars, terms)
 	}
-	w.computeAddends(w.addends[:len(points)], points)
-	for i := range points {
-		term := &w.buckets.terms[1+i]
-		*(*affineAddend)(term[:]) = w.addends[i]
-		fp.Neg(&term[3], &term[2])
-	}
-	w.activeLaneCount = laneCount
-	// A weight of Batch has digits in only the lower half.
+	// A weight of Batch has digits in only the lower half, so the upper passes omit it.
 	longCount := 0
-	for i := range scalars {
-		if scalars[i].getWindow(halfScalarBits) != 0 {
+	for i, scalar := range scalars {
+		if scalar.value.w3|scalar.value.w2|scalar.value.w1>>63 != 0 {
+			if i != longCount {
+				scalars[i], scalars[longCount], terms[i], terms[longCount] = scalars[longCount], scalar, terms[longCount], terms[i]
+			}
 			longCount++
 		}
 	}
+	w.convertTerms(terms)
+	passes := slices.Concat(selectPasses(longCount), selectPasses(len(terms)))
+	w.buckets.setDigits(scalars, passes)
 	sum, position := identityPoint, uint(2*halfScalarBits)
-	for _, windowBits := range slices.Concat(selectPasses(longCount), selectPasses(len(scalars))) {
+	for _, windowBits := range passes {
+		termCount := len(terms)
+		if position > halfScalarBits {
+			termCount = longCount
+		}
 		position -= laneCount * windowBits
+		w.computeSuffixSums(terms, w.buckets.sortTerms(termCount, position, windowBits))
 		maxMagnitude := uint8(1 << (windowBits - 1))
-		w.buckets.linkTerms(scalars, position, windowBits)
-		w.computeSuffixSums(int(maxMagnitude))
 		w.gatherPoints(&w.point, broadcastDigit(maxMagnitude))
 		for magnitude := maxMagnitude - 1; magnitude > 0; magnitude-- {
 			w.gatherPoints(&w.operand, broadcastDigit(magnitude))
 			w.addLanes(&w.point, &w.operand, 0)
 		}
-		var windowSums [laneCount]Point
-		w.storePoints(windowSums[:], &w.point)
-		for lane := range slices.Backward(windowSums[:]) {
+		w.storePoints(w.points[:], &w.point)
+		for lane := range slices.Backward(w.points[:]) {
 			sum.doublePoint(windowBits)
-			sum.addPoint(&windowSums[lane])
+			sum.addPoint(&w.points[lane])
 		}
 	}
 	return sum
 }
 
-// linkTerms lists the terms by each of their eight digits from bit position on.
-func (t *bucketTables) linkTerms(scalars []scalarBits, position, windowBits uint) {
-	const halfCount = laneCount / 2
-	clear(t.firstLinks[:])
-	for i := range scalars {
-		nextLinks := &t.nextLinks[1+i]
-		for firstLane := uint(0); firstLane < laneCount; firstLane += halfCount {
-			windows := scalars[i].getWindow(position+firstLane*windowBits) & (2<<(halfCount*windowBits%64) - 1)
-			if windows == 0 {
-				continue
-			}
-			for lane := firstLane; lane < firstLane+halfCount; lane++ {
-				magnitude, sign := recodeWindow(windows, windowBits)
-				first := &t.firstLinks[lane][magnitude]
-				nextLinks[lane], *first = *first, termLink(2*(1+i))+termLink(sign)
-				windows >>= windowBits % 64
-			}
+// convertTerms makes each term an affineAddend, followed by the negation of its last coordinate.
+func (w *workspace) convertTerms(terms []term) {
+	for start, end := range w.iterateGroups(len(terms)) {
+		var x, y, negations laneAddresses
+		for lane := range laneCount {
+			t := getLaneValue(terms[start:end], lane)
+			x[lane], y[lane], negations[lane] = &t[0], &t[1], &t[3]
 		}
-	}
-	for lane := range t.firstLinks {
-		t.firstLinks[lane][0] = 0
+		w.loadElement(&w.point.x, &x)
+		w.loadElement(&w.point.y, &y)
+		w.setProduct(&w.point.t, &w.point.x, &w.point.y)
+		w.storeAddends(func(lane int) *affineAddend { return (*affineAddend)(getLaneValue(terms[start:end], lane)[:]) })
+		w.setDifference(&w.e, &w.zero, &w.addend[2])
+		w.storeElement(&negations, &w.e)
 	}
 }
 
-// computeSuffixSums sets w.records[m] to the sum of the linked terms of magnitude m and above.
-func (w *workspace) computeSuffixSums(maxMagnitude int) {
-	t, sum := &w.buckets, &w.point
-	var links [laneCount]termLink
-	var magnitudes [laneCount]int
-	for lane := range magnitudes {
-		magnitudes[lane] = maxMagnitude + 1
-	}
-	w.loadPoints(sum, []Point{identityPoint})
-	var sources [len(affineAddend{})]laneAddresses
-	for {
-		var linkUnion termLink
-		for lane, link := range links {
-			for link == 0 && magnitudes[lane] > 0 {
-				w.records[magnitudes[lane]][lane].setLane(sum, lane)
-				magnitudes[lane]--
-				link = t.firstLinks[lane][magnitudes[lane]]
-			}
-			// A lane that has finished adds the unused term 0, and its sum is not read again.
-			term, sign := &t.terms[link/2], link%2
-			sources[0][lane], sources[1][lane], sources[2][lane] = &term[sign], &term[1-sign], &term[2+sign]
-			links[lane] = t.nextLinks[link/2][lane]
-			linkUnion |= link
+// getZeroWindow returns the window that stands for the digit 0. The digits are in (−2^(windowBits−1), 2^(windowBits−1)].
+func getZeroWindow(windowBits uint) int { return 1<<(windowBits-1) - 1 }
+
+// setDigits adds getZeroWindow to each window of each scalar. A 127-bit weight carries nothing into the upper half.
+func (t *bucketTables) setDigits(scalars []Scalar, passes []uint) {
+	var offset uint256
+	for _, windowBits := range passes {
+		for range laneCount {
+			low, high := offset.multiplyWord(1<<windowBits, uint256{w0: uint64(getZeroWindow(windowBits))})
+			offset = uint256{low, high.w0, high.w1, high.w2}
 		}
-		if linkUnion == 0 {
+	}
+	for i, scalar := range scalars {
+		sum := scalar.value.addWords(offset)
+		t.digits[i] = [4]uint64{sum.w0, sum.w1, sum.w2, sum.w3}
+	}
+}
+
+// getWindows returns 64 bits of a scalar, from position on. Those above its top are arbitrary.
+func getWindows(digits *[4]uint64, position uint) uint64 {
+	return digits[position/64%4]>>(position%64) | digits[(position/64+1)%4]<<1<<(63-position%64)
+}
+
+// sortTerms orders the first termCount terms by each of their eight digits from bit position
+// on, with a counting sort. It returns the number of steps after which all suffix sums are complete.
+func (t *bucketTables) sortTerms(termCount int, position, windowBits uint) (stepCount int) {
+	// steps holds the number of terms of each window, and then the step of its next term.
+	var steps [laneCount][1 << maxBucketWindowBits]uint16
+	mask, zeroWindow := uint8(1<<windowBits-1), getZeroWindow(windowBits)
+	for i := range termCount {
+		windows := getWindows(&t.digits[i], position)
+		for lane := range steps {
+			steps[lane][uint8(windows)&mask]++
+			windows >>= windowBits % 64
+		}
+	}
+	clear(t.firstSums[:termCount+1])
+	for lane := range steps {
+		step := uint16(0)
+		for magnitude := zeroWindow + 1; magnitude > 0; magnitude-- {
+			step, steps[lane][zeroWindow+magnitude] = step+steps[lane][zeroWindow+magnitude], step
+			if magnitude <= zeroWindow {
+				step, steps[lane][zeroWindow-magnitude] = step+steps[lane][zeroWindow-magnitude], step
+			}
+			element := magnitude*laneCount + lane
+			t.firstSums[step], t.nextSums[element] = uint16(element), t.firstSums[step]
+		}
+		// A lane that has finished adds its terms of the digit 0, and its sum is not read again.
+		steps[lane][zeroWindow], stepCount = step, max(stepCount, int(step))
+	}
+	for i := range termCount {
+		windows := getWindows(&t.digits[i], position)
+		for lane := range steps {
+			window := uint8(windows) & mask
+			step := steps[lane][window]
+			steps[lane][window], t.links[step][lane] = step+1, termLink(2*i)+termLink(uint(int(window)-zeroWindow)>>63)
+			windows >>= windowBits % 64
+		}
+	}
+	t.links[termCount] = [laneCount]termLink{}
+	return stepCount
+}
+
+// computeSuffixSums sets w.records[m] to the sum of the sorted terms of magnitude m and above.
+func (w *workspace) computeSuffixSums(terms []term, stepCount int) {
+	t, sum := &w.buckets, &w.point
+	w.loadPoints(sum, []Point{identityPoint})
+	w.loadTerms(&w.selected[0], terms, &t.links[0])
+	for step := 0; ; step++ {
+		for element := t.firstSums[step]; element != 0; element = t.nextSums[element] {
+			w.records[element/laneCount][element%laneCount].setLane(sum, int(element%laneCount))
+		}
+		if step == stepCount {
 			return
 		}
-		for coordinate := range sources {
-			w.loadElement(&w.addend[coordinate], &sources[coordinate])
-		}
-		w.addAddend(sum, 0)
+		// The cache misses of the next step overlap the arithmetic of this one.
+		w.loadTerms(&w.selected[(step+1)%2], terms, &t.links[step+1])
+		w.addAddend(sum, &w.selected[step%2], 0)
+	}
+}
+
+func (w *workspace) loadTerms(q *addendLanes, terms []term, links *[laneCount]termLink) {
+	var sources [len(affineAddend{})]laneAddresses
+	for lane, link := range links {
+		t, sign := &terms[link/2], link%2
+		sources[0][lane], sources[1][lane], sources[2][lane] = &t[sign], &t[1-sign], &t[2+sign]
+	}
+	for coordinate := range sources {
+		w.loadElement(&q[coordinate], &sources[coordinate])
 	}
 }

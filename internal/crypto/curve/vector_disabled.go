@@ -2,8 +2,6 @@
 
 package curve
 
-import "filippo.io/edwards25519"
-
 const (
 	isVectorEnabled = false
 	isAVX512Enabled = false
@@ -15,10 +13,10 @@ type backend struct{ scalarBackend }
 
 func releaseVectorRegisters() {}
 
-func (w *workspace) sumTerms(scalars []scalarBits, points []Point) Point {
-	return w.straus.sumTerms(scalars, points)
+func getSecretWindowBits() uint { return scannedWindowBits }
+
+func (w *workspace) sumTerms(scalars []Scalar, terms []term) Point {
+	return w.straus.sumTerms(scalars, terms)
 }
 
-func (w *workspace) multiplyPoints(products []Point, scalars []edwards25519.Scalar, points []Point) {
-	w.straus.multiplyPoints(products, scalars, points)
-}
+func (w *workspace) multiplyLanes(p *pointLanes, scalars []Scalar) { w.multiplyEachLane(p, scalars) }

@@ -223,36 +223,41 @@ func (b *backend) swapLanes(x, y *element, mask laneMask) {
 	}
 }
 
-// These give rows of 64 and of 32 entries, besides the identity. A wider window would
-// add more to a lookup than it saves in additions.
+// These give rows of 128 and of 32 entries. A wider window would add about as much to a
+// lookup as it saves in additions.
 const (
-	secretWindowBitsAVX512 = 7
+	secretWindowBitsAVX512 = 8
 	secretWindowBitsAVX2   = 6
 )
 
-func (b *backend) getSecretWindowBits() uint {
+// getSecretWindowBits returns the width of the digits of selectGeneratorMultiples.
+func getSecretWindowBits() uint {
 	switch {
 	case isAVX512Enabled:
 		return secretWindowBitsAVX512
 	case isVectorEnabled:
 		return secretWindowBitsAVX2
 	}
-	return b.scalarBackend.getSecretWindowBits()
+	return scannedWindowBits
 }
 
-// selectGeneratorMultiples loads the whole row, and uses the digits only as the
+// selectGeneratorMultiples loads the whole row, and uses the magnitudes only as the
 // indexes of register permutations and in bitwise operations.
-func (b *backend) selectGeneratorMultiples(q *addendLanes, rowIndex uint, digits laneDigits) {
+func (b *backend) selectGeneratorMultiples(selected *[selectionGroupCount]addendLanes, groupCount int, rowIndex uint, magnitudes *selectionMagnitudes) {
 	if !isVectorEnabled {
-		b.scalarBackend.selectGeneratorMultiples(q, rowIndex, digits)
+		b.scalarBackend.selectGeneratorMultiples(selected, groupCount, rowIndex, magnitudes)
 		return
 	}
-	for coordinate := range q {
-		q[coordinate].asVector().termCount = 1
+	for group := range selected {
+		for coordinate := range selected[group] {
+			selected[group][coordinate].asVector().termCount = 1
+		}
 	}
 	if isAVX512Enabled {
-		selectMultiplesAVX512(q, getLimbTable(), rowIndex, digits.magnitudes)
+		selectMultiplesAVX512(selected, &getQuarterWordTable()[rowIndex], magnitudes)
 		return
 	}
-	selectMultiplesAVX2(q, getHalfWordTable(), rowIndex, digits.magnitudes, b.countHalves())
+	for group := range groupCount {
+		selectMultiplesAVX2(&selected[group], &getHalfWordTable()[rowIndex], magnitudes[group], b.countHalves())
+	}
 }

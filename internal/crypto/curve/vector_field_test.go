@@ -168,17 +168,29 @@ func FuzzVectorFieldMatchesScalar(f *testing.F) {
 
 func TestVectorSelectionReturnsEveryEntryInEveryLane(t *testing.T) {
 	w := acquireVectorWorkspace(t)
-	table := newWitnessTable(w.getSecretWindowBits())
+	table := getWitnessTable()
 	for rowIndex := range countWindows(table.windowBits) {
 		row := table.getRow(rowIndex)
 		for first := range row {
-			var digits laneDigits
-			for lane := range laneCount {
-				digits.magnitudes |= uint64((first+5*lane)%len(row)) << (8 * lane)
+			var magnitudes selectionMagnitudes
+			getMagnitude := func(group, lane int) int { return (first + 5*(group*laneCount+lane)) % len(row) }
+			for i := range selectionGroupCount * laneCount {
+				magnitudes[i/laneCount] |= uint64(getMagnitude(i/laneCount, i%laneCount)) << (8 * (i % laneCount))
 			}
-			w.selectGeneratorMultiples(&w.addend, rowIndex, digits)
-			for coordinate := range w.addend {
-				requireElement(t, w, &w.addend[coordinate], func(lane int) *big.Int { return decodeInteger(row[digits.getMagnitude(lane)][coordinate]) })
+			w.selectGeneratorMultiples(&w.selected, selectionGroupCount, rowIndex, &magnitudes)
+			for group := range w.selected {
+				for coordinate := range w.selected[group] {
+					var actual [laneCount]fp.Elt
+					w.storeElement(new(locateElements(actual[:])), &w.selected[group][coordinate])
+					for lane := range actual {
+						if actual[lane] != row[getMagnitude(group, lane)][coordinate] {
+							t.Fatalf("row %d, magnitude %d: lane %d of group %d has a wrong coordinate %d", rowIndex, getMagnitude(group, lane), lane, group, coordinate)
+						}
+					}
+					if first == 0 {
+						requireElement(t, w, &w.selected[group][coordinate], func(lane int) *big.Int { return decodeInteger(actual[lane]) })
+					}
+				}
 			}
 		}
 	}
@@ -219,7 +231,7 @@ func TestVectorSumsEnforceTheOperandBound(t *testing.T) {
 
 func TestWorkspaceIsAlignedToCacheLines(t *testing.T) {
 	w := acquireVectorWorkspace(t)
-	for i, address := range []unsafe.Pointer{unsafe.Pointer(&w.point), unsafe.Pointer(&w.prefixes[1]), unsafe.Pointer(&w.buckets), unsafe.Pointer(&w.records)} {
+	for i, address := range []unsafe.Pointer{unsafe.Pointer(&w.point), unsafe.Pointer(&w.groups), unsafe.Pointer(&w.prefixes[1]), unsafe.Pointer(&w.buckets), unsafe.Pointer(&w.records)} {
 		if uintptr(address)%64 != 0 {
 			t.Errorf("field %d has address %p, expected a multiple of 64", i, address)
 		}
@@ -229,17 +241,17 @@ func TestWorkspaceIsAlignedToCacheLines(t *testing.T) {
 // BenchmarkVectorKernels times one operation on all eight lanes.
 func BenchmarkVectorKernels(b *testing.B) {
 	w := acquireVectorWorkspace(b)
-	w.multiplyGenerator(w.points[:laneCount], w.secrets[:], 1)
-	w.point = w.sums[0]
+	w.multiplyGenerator(w.groups[:], make([]Scalar, laneCount), 2)
+	w.point, w.addend = w.groups[0], w.selected[0]
 	for _, kernel := range []struct {
 		name      string
 		runKernel func()
 	}{
 		{"product", func() { w.setProduct(&w.e, &w.half, &w.curveD) }},
 		{"square", func() { w.setSquare(&w.e, &w.curveD) }},
-		{"addition", func() { w.addAddend(&w.point, 0x55) }},
+		{"addition", func() { w.addAddend(&w.point, &w.addend, 0x55) }},
 		{"doubling", func() { w.doubleLanes(&w.point, 1) }},
-		{"selection", func() { w.selectGeneratorMultiples(&w.addend, 1, w.scalars[0].getDigits(1, w.getSecretWindowBits())) }},
+		{"selection for four groups", func() { w.selectGeneratorMultiples(&w.selected, selectionGroupCount, 1, new(selectionMagnitudes)) }},
 		{"gather", func() { w.gatherPoints(&w.point, broadcastDigit(1)) }},
 		{"scatter", func() { w.scatterPoints(&w.point, broadcastDigit(1)) }},
 		{"load", func() { w.loadPoints(&w.point, w.points[:]) }},

@@ -6,7 +6,6 @@ import (
 	"math"
 	"unsafe"
 
-	"filippo.io/edwards25519"
 	fp "github.com/cloudflare/circl/math/fp25519"
 )
 
@@ -83,35 +82,33 @@ func (b *backend) scatterPoints(p *pointLanes, digits laneDigits) {
 
 // broadcastDigit returns the same positive digit in all lanes.
 func broadcastDigit(magnitude uint8) laneDigits {
-	return laneDigits{magnitudes: uint64(magnitude) * 0x0101010101010101}
+	return laneDigits{magnitudes: uint64(magnitude) * lowBits}
 }
 
-// multiplyPoints computes one product in each lane.
-func (w *workspace) multiplyPoints(products []Point, scalars []edwards25519.Scalar, points []Point) {
-	if !isVectorEnabled || len(points) == 1 {
-		w.straus.multiplyPoints(products, scalars, points)
+// multiplyLanes multiplies each lane of p, which is reduced, by its scalar. Further active lanes
+// repeat the last one. It overwrites w.operand.
+func (w *workspace) multiplyLanes(p *pointLanes, scalars []Scalar) {
+	if !isVectorEnabled || len(scalars) == 1 {
+		w.multiplyEachLane(p, scalars)
 		return
 	}
 	for lane := range laneCount {
 		w.records[0][lane] = identityRecord
 	}
-	for start, end := range w.iterateGroups(len(points)) {
-		w.scalars[0].loadScalars(end-start, func(bits *scalarBits, lane int) { bits.setScalar(&scalars[start+lane]) })
-		w.loadPoints(&w.operand, points[start:end])
-		w.gatherPoints(&w.point, broadcastDigit(0))
-		for magnitude := range uint8(1 << (productWindowBits - 1)) {
-			w.addLanes(&w.point, &w.operand, 0)
-			w.scatterPoints(&w.point, broadcastDigit(magnitude+1))
-		}
-		w.gatherPoints(&w.point, broadcastDigit(0))
-		for index := countWindows(productWindowBits); index > 0; index-- {
-			digits := w.scalars[0].getDigits(index-1, productWindowBits)
-			w.gatherPoints(&w.operand, digits)
-			w.addLanes(&w.point, &w.operand, digits.signs)
-			if index > 1 {
-				w.doubleLanes(&w.point, productWindowBits)
-			}
-		}
-		w.storePoints(products[start:end], &w.point)
+	w.scalars[0].loadScalars(scalars)
+	w.operand = *p
+	w.scatterPoints(p, broadcastDigit(1))
+	for magnitude := uint8(2); magnitude <= 1<<(productWindowBits-1); magnitude++ {
+		w.addLanes(p, &w.operand, 0)
+		w.scatterPoints(p, broadcastDigit(magnitude))
+	}
+	// The top digit is not negative.
+	index := countWindows(productWindowBits) - 1
+	w.gatherPoints(p, w.scalars[0].getDigits(index, productWindowBits))
+	for ; index > 0; index-- {
+		digits := w.scalars[0].getDigits(index-1, productWindowBits)
+		w.gatherPoints(&w.operand, digits)
+		w.doubleLanes(p, productWindowBits)
+		w.addLanes(p, &w.operand, digits.signs)
 	}
 }

@@ -10,29 +10,26 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"filippo.io/edwards25519"
 )
 
 // digestOperations runs every kernel of the active backend, on both halves of the
 // lanes, and returns a digest of the results.
 func digestOperations(t *testing.T) string {
 	const count = laneCount + 1
-	scalars, points := make([]edwards25519.Scalar, count), make([]Point, count)
-	witnesses, encodings := make([]byte, count*AffineSize), make([]Affine, count+1)
+	scalars, witnesses, encodings := make([]Scalar, count), make([]byte, count*AffineSize), make([]Affine, count)
 	HashToScalars(scalars, func(buffer []byte, i int) []byte { return append(buffer, make([]byte, 40*i)...) })
-	ComputeWitnesses(witnesses, CopySecrets(scalars))
-	if _, err := DecodePoints(points, witnesses, AffineSize); err != nil {
+	ComputeWitnesses(witnesses, func(secrets []Scalar, _ int) { copy(secrets, scalars) })
+	locateEncoding := LocateInSlice(encodings)
+	if _, err := ClearCofactors(count, locateEncoding, LocateInBytes(witnesses, AffineSize)); err != nil {
 		t.Fatal(err)
 	}
-	MultiplyPoints(points, scalars, points)
+	AddMultiples(scalars, locateEncoding, locateEncoding, locateEncoding)
 	batch := NewBatch()
 	for i := range minBucketTermCountAVX2 {
-		batch.AddTerm(&scalars[i%count], &points[i%count])
+		batch.AddTerm(scalars[i%count], &encodings[i%count])
 	}
-	batch.flushTerms()
-	EncodePoints(encodings, append(points, batch.sum))
-	return fmt.Sprintf("%x", sha256.Sum256(fmt.Append(witnesses, encodings)))
+	_, sum := batch.computeSides()
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Append(witnesses, encodings, sum.Bytes())))
 }
 
 // GODEBUG hides a feature from the program, but the processor still executes its

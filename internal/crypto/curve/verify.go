@@ -2,6 +2,7 @@ package curve
 
 import (
 	"crypto/ed25519"
+	"crypto/sha512"
 	"sync"
 
 	"filippo.io/edwards25519"
@@ -34,8 +35,8 @@ func newKeyCache[Value any](size int) *lru.Cache[[CompressedSize]byte, Value] {
 // builds a table at the first use of publicKey. Pass only keys of a membership,
 // never a key that a peer chooses.
 func VerifyWithTable(publicKey ed25519.PublicKey, message, signature []byte) bool {
-	var response edwards25519.Scalar
-	if len(publicKey) != ed25519.PublicKeySize || !decodeResponse(&response, signature) {
+	response, isWellFormed := decodeResponse(signature)
+	if len(publicKey) != ed25519.PublicKeySize || !isWellFormed {
 		return false
 	}
 	negatedTable := obtainKeyTable(publicKey)
@@ -44,12 +45,11 @@ func VerifyWithTable(publicKey ed25519.PublicKey, message, signature []byte) boo
 	}
 	w := acquireWorkspace()
 	defer releaseWorkspace(w)
-	entryCount := w.copyEntries(0, getWideGeneratorTable(), &response)
+	entryCount := w.copyEntries(0, getWideGeneratorTable(), response)
 	w.hashInput = AppendChallengeInput(w.hashInput[:0], signature[:CompressedSize], publicKey, message)
-	challenge := HashToScalar(w.hashInput)
-	entryCount = w.copyEntries(entryCount, negatedTable, &challenge)
-	w.points[0] = w.sumEntries(entryCount)
-	w.encodePoints(w.points[:1], func(int) *Affine { return &w.expectedR })
+	digest := sha512.Sum512(w.hashInput)
+	sum := w.sumEntries(w.copyEntries(entryCount, negatedTable, ReduceDigest(&digest)))
+	w.encodePoints(1, w.newPointLoader([]Point{sum}), func(int) *Affine { return &w.expectedR })
 	return w.expectedR.Compress() == [CompressedSize]byte(signature)
 }
 
@@ -80,14 +80,13 @@ func decodeNegatedKey(publicKey []byte) *Point {
 	if err != nil {
 		return nil
 	}
-	return NewPoint(point.Negate(point))
+	return newPoint(point.Negate(point))
 }
 
-// decodeResponse sets response to s. It returns false if signature is malformed.
-func decodeResponse(response *edwards25519.Scalar, signature []byte) bool {
+// decodeResponse returns the s of signature, unless that is malformed.
+func decodeResponse(signature []byte) (response Scalar, isWellFormed bool) {
 	if len(signature) != ed25519.SignatureSize {
-		return false
+		return Scalar{}, false
 	}
-	_, err := response.SetCanonicalBytes(signature[CompressedSize:])
-	return err == nil
+	return DecodeScalar((*[ScalarSize]byte)(signature[CompressedSize:]))
 }

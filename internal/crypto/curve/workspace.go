@@ -13,25 +13,28 @@ import (
 const (
 	// maxInversionSize is the number of points that share one field inversion.
 	maxInversionSize = 64 * laneCount
-	// maxAddendCount bounds the terms of sumTerms and the entries of addRuns.
-	maxAddendCount = 2048
+	// maxTermsPerSum bounds the terms of sumTerms.
+	maxTermsPerSum = 2048
+	// maxAddendCount bounds the entries of addRuns, which are those of two tables for each lane.
+	maxAddendCount = laneCount * 2 * (scalarBitCount/narrowWindowBits + 1)
 )
 
 // workspace holds the temporaries of one operation on a batch. It is large enough
 // to be page-aligned, and its elements come first, which aligns them to cache lines.
 type workspace struct {
 	temporaries
-	// prefixes holds the partial products of normalizePoints.
+	// groups holds the points of normalizeGroups, and prefixes its partial products.
+	groups   [maxInversionSize / laneCount]pointLanes
 	prefixes [maxInversionSize/laneCount + 1]element
 	// These constants have the same value in all lanes.
-	one, half, curveD, curveD2 element
+	zero, one, half, curveD, curveD2 element
 	backend
 
-	points       [maxInversionSize]Point
+	points       [laneCount]Point
 	addends      [maxAddendCount]affineAddend
 	addendSigns  [maxAddendCount]laneMask
 	hashInput    []byte
-	secrets      [maxInversionSize * ScalarSize]byte
+	secrets      [maxInversionSize]Scalar
 	expectedR    Affine
 	straus       strausTables
 	hasConstants bool
@@ -43,9 +46,9 @@ type temporaries struct {
 	addend         addendLanes
 	e, f, g, h     element
 	inverse        element
-	// These hold the groups of one call of multiplyGenerator.
-	sums    [rowGroupCount]pointLanes
-	scalars [rowGroupCount]scalarLanes
+	// These hold the entries and the scalars of multiplyGenerator.
+	selected [selectionGroupCount]addendLanes
+	scalars  [rowGroupCount]scalarLanes
 }
 
 var workspaces freelist.List[workspace]
@@ -54,6 +57,7 @@ func acquireWorkspace() *workspace {
 	w := workspaces.Get()
 	if !w.hasConstants {
 		w.activeLaneCount, w.hasConstants = laneCount, true
+		w.broadcastElement(&w.zero, &fp.Elt{})
 		w.broadcastElement(&w.one, &fp.Elt{1})
 		w.broadcastElement(&w.half, &fieldHalf)
 		w.broadcastElement(&w.curveD2, &curveD2)
@@ -68,12 +72,12 @@ func releaseWorkspace(w *workspace) {
 }
 
 // iterateGroups yields the bounds of each group of up to laneCount indexes below
-// count, and activates that many lanes.
+// count. It activates as many lanes as the first group has, since a product over all groups needs each.
 func (w *workspace) iterateGroups(count int) iter.Seq2[int, int] {
 	return func(yield func(start, end int) bool) {
+		w.activeLaneCount = min(laneCount, count)
 		for start := 0; start < count; start += laneCount {
-			w.activeLaneCount = min(laneCount, count-start)
-			if !yield(start, start+w.activeLaneCount) {
+			if !yield(start, min(start+laneCount, count)) {
 				return
 			}
 		}

@@ -30,7 +30,7 @@ func (c *Cache) ComputeKeys(keys []Key) {
 	computeTweaks(keys)
 	tweaks := make([][32]byte, len(keys))
 	for i := range keys {
-		tweaks[i] = [32]byte(keys[i].Tweak.Bytes())
+		keys[i].Tweak.StoreBytes(&tweaks[i])
 	}
 	missing, missingTweaks := make([]*Key, 0, len(keys)), tweaks[:0]
 	c.mutex.Lock()

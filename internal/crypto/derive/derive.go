@@ -10,22 +10,16 @@ import (
 	"fmt"
 	"slices"
 
-	"filippo.io/edwards25519"
-
 	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/protocol"
 )
 
-const (
-	tweakContext = "custody/derived-key/v1"
-	// groupSize is the number of keys that share one field inversion.
-	groupSize = 128
-)
+const tweakContext = "custody/derived-key/v1"
 
 // Root is the root key of one namespace. It is immutable.
 type Root struct {
 	PublicKey [32]byte
-	point     curve.Point
+	point     curve.Affine
 	// hashPrefix is the part of a tweak's input that precedes the key ID.
 	hashPrefix []byte
 }
@@ -36,17 +30,17 @@ func NewRoot(clusterID protocol.Digest, publicKey [32]byte) (*Root, error) {
 	if err != nil {
 		return nil, fmt.Errorf("root key %x: %w", publicKey, err)
 	}
-	return &Root{publicKey, *curve.NewPoint(element), slices.Concat([]byte(tweakContext), clusterID[:], publicKey[:])}, nil
+	return &Root{publicKey, curve.Encode(element), slices.Concat([]byte(tweakContext), clusterID[:], publicKey[:])}, nil
 }
 
 // GetPoint returns the root key, which the caller must not modify.
-func (r *Root) GetPoint() *curve.Point { return &r.point }
+func (r *Root) GetPoint() *curve.Affine { return &r.point }
 
 // Key is one derived key. The caller sets Root and ID, which is a valid key ID.
 type Key struct {
 	Root      *Root
 	ID        []byte
-	Tweak     edwards25519.Scalar
+	Tweak     curve.Scalar
 	PublicKey [32]byte
 }
 
@@ -62,7 +56,7 @@ func ComputeKeys(keys []Key) {
 }
 
 func computeTweaks(keys []Key) {
-	tweaks := make([]edwards25519.Scalar, len(keys))
+	tweaks := make([]curve.Scalar, len(keys))
 	curve.HashToScalars(tweaks, func(buffer []byte, i int) []byte {
 		buffer = append(buffer, keys[i].Root.hashPrefix...)
 		return append(append(buffer, byte(len(keys[i].ID))), keys[i].ID...)
@@ -74,17 +68,13 @@ func computeTweaks(keys []Key) {
 
 // computePublicKeys needs the tweaks of keys.
 func computePublicKeys(keys []*Key) {
-	size := min(len(keys), groupSize)
-	tweaks, points, encodings := make([]edwards25519.Scalar, size), make([]curve.Point, size), make([]curve.Affine, size)
-	for group := range slices.Chunk(keys, groupSize) {
-		for i, key := range group {
-			tweaks[i], points[i] = key.Tweak, key.Root.point
-		}
-		curve.AddGeneratorMultiples(points[:len(group)], tweaks[:len(group)])
-		curve.EncodePoints(encodings[:len(group)], points[:len(group)])
-		for i, key := range group {
-			key.PublicKey = encodings[i].Compress()
-		}
+	tweaks, points := make([]curve.Scalar, len(keys)), make([]curve.Affine, len(keys))
+	for i, key := range keys {
+		tweaks[i] = key.Tweak
+	}
+	curve.AddGeneratorMultiples(tweaks, curve.LocateInSlice(points), func(index int) *curve.Affine { return &keys[index].Root.point })
+	for i, key := range keys {
+		key.PublicKey = points[i].Compress()
 	}
 }
 

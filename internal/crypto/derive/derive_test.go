@@ -35,7 +35,7 @@ func TestKeysMatchThePlainFormula(t *testing.T) {
 			tweak := assert.RequireValue(new(edwards25519.Scalar).SetUniformBytes(digest[:]))
 			expected := assert.RequireValue(new(edwards25519.Point).SetBytes(key.Root.PublicKey[:]))
 			expected.Add(expected, new(edwards25519.Point).ScalarBaseMult(tweak))
-			if key.Tweak.Equal(tweak) != 1 || key.PublicKey != [32]byte(expected.Bytes()) {
+			if key.Tweak.ConvertToLibrary().Equal(tweak) != 1 || key.PublicKey != [32]byte(expected.Bytes()) {
 				t.Fatalf("key %s of %d has public key %x, expected %x", key.ID, keyCount, key.PublicKey, expected.Bytes())
 			}
 		}
@@ -63,7 +63,7 @@ func TestCacheGivesTheComputedKeys(t *testing.T) {
 		derive.ComputeKeys(expected)
 		cache.ComputeKeys(keys)
 		for i, key := range keys {
-			if key.PublicKey != expected[i].PublicKey || key.Tweak.Equal(&expected[i].Tweak) != 1 {
+			if key.PublicKey != expected[i].PublicKey || key.Tweak != expected[i].Tweak {
 				t.Fatalf("key %s has public key %x, expected %x", key.ID, key.PublicKey, expected[i].PublicKey)
 			}
 		}

@@ -168,15 +168,15 @@ func (c *Ceremony) verifyDealing(dealing *Dealing, dealer, recipient protocol.Pa
 		}
 		challenge := c.computeProofChallenge(dealer, keyIndex, contribution[:curve.AffineSize], proof[:curve.AffineSize])
 		weight := batch.AddEquation(&z)
-		batch.AddTerm(&weight, curve.NewPoint(&elements[threshold]))
-		batch.AddTerm(challenge.Multiply(&challenge, &weight), curve.NewPoint(&elements[0]))
+		batch.AddLibraryTerm(weight, &elements[threshold])
+		batch.AddLibraryTerm(weight.Multiply(curve.ConvertScalar(&challenge)), &elements[0])
 
 		if err := decodeShare(&share, shares, keyIndex); err != nil {
 			return err
 		}
 		weight = batch.AddEquation(&share)
 		publicShare := curve.EvaluateCommitments(elements[:threshold], uint8(recipient))
-		batch.AddTerm(&weight, curve.NewPoint(&publicShare))
+		batch.AddLibraryTerm(weight, &publicShare)
 	}
 	if !batch.Verify() {
 		return errors.New("a proof of possession or a share is invalid")

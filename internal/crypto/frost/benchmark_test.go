@@ -26,7 +26,7 @@ func measureStage(b *testing.B, name string, itemCount int, runStage func()) {
 // BenchmarkStages times each stage of a 4-of-7 signature. A signature costs
 // 4 × (GenerateNonces + ParseCommitments + Sign) + NewSession + Aggregate.
 func BenchmarkStages(b *testing.B) {
-	for _, size := range []struct{ itemCount, keyCount int }{{1, 1}, {32, 24}, {128, 80}, {256, 130}, {512, 220}} {
+	for _, size := range []struct{ itemCount, keyCount int }{{1, 1}, {32, 24}, {128, 80}, {256, 130}, {512, 220}, {1024, 350}} {
 		b.Run(fmt.Sprintf("items=%d,keys=%d", size.itemCount, size.keyCount), func(b *testing.B) {
 			n, f := size.itemCount, newBatchFixture(defaultSigners, size.itemCount, size.keyCount)
 			session, verifier := f.createSession(), frost.NewVerifier()

@@ -30,6 +30,6 @@ func (k *GroupKey) EncodeCommitments() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	witness.Add(witness, new(edwards25519.Point).ScalarBaseMult(new(edwards25519.Scalar).Multiply(&k.tweak, cofactorInverse)))
+	witness.Add(witness, new(edwards25519.Point).ScalarBaseMult(new(edwards25519.Scalar).Multiply(k.tweak.ConvertToLibrary(), cofactorInverse)))
 	return slices.Concat(witness.Bytes(), k.Commitments[curve.CompressedSize:]), nil
 }

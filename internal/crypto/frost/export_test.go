@@ -7,13 +7,9 @@ func (n *Nonce) GetSeed() []byte { return n.seed[:] }
 
 // GetScalars returns the hiding and the binding nonce, for comparison with the reference.
 func (n *Nonce) GetScalars() (hiding, binding *edwards25519.Scalar) {
-	var scalars [2]edwards25519.Scalar
 	expandNonces(1, func(input []byte, _ int) []byte { return append(input, n.seed[:]...) }, func(_ int, expanded *[expandedNonceSize]byte) {
-		for i := range scalars {
-			if _, err := scalars[i].SetCanonicalBytes(expanded[32*i:][:32]); err != nil {
-				panic(err)
-			}
-		}
+		first, second := splitNonce(expanded)
+		hiding, binding = first.ConvertToLibrary(), second.ConvertToLibrary()
 	})
-	return &scalars[0], &scalars[1]
+	return hiding, binding
 }

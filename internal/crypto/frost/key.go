@@ -40,7 +40,7 @@ type GroupKey struct {
 
 	// root is nil unless the key is derived.
 	root  *derive.Root
-	tweak edwards25519.Scalar
+	tweak curve.Scalar
 }
 
 // KeyShare is one party's part of a threshold key. It holds no pointer, so it
@@ -84,7 +84,7 @@ func (k *GroupKey) decodeCommitments() ([]edwards25519.Point, error) {
 		}
 	}
 	if k.root != nil {
-		commitments[0].Add(&commitments[0], new(edwards25519.Point).ScalarBaseMult(&k.tweak))
+		commitments[0].Add(&commitments[0], new(edwards25519.Point).ScalarBaseMult(k.tweak.ConvertToLibrary()))
 	}
 	return commitments, nil
 }
@@ -108,7 +108,7 @@ func VerifyKeyShares(party protocol.PartyID, keys []GroupKey, shares []KeyShare)
 		}
 		constantTerms[i] = commitments[0]
 		weight, publicShare := batch.AddEquation(&secret), curve.EvaluateCommitments(commitments, uint8(party))
-		batch.AddTerm(&weight, curve.NewPoint(&publicShare))
+		batch.AddLibraryTerm(weight, &publicShare)
 	}
 	if !batch.Verify() {
 		return errors.New("a key share does not match the commitments of its key")

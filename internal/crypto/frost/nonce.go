@@ -28,28 +28,29 @@ type Nonce struct {
 // replaces the key share in RFC 9591's nonce_generate.
 func GenerateNoncesAt(entropyState *[32]byte, nonces []*Nonce) (commitments []byte) {
 	commitments = make([]byte, len(nonces)*CommitmentSize)
-	curve.ComputeWitnesses(commitments, func(scalars []byte, firstIndex int) {
-		group, seeds := nonces[firstIndex/2:][:len(scalars)/expandedNonceSize], scalars[:len(scalars)/2]
+	curve.ComputeWitnesses(commitments, func(scalars []curve.Scalar, firstIndex int) {
+		group := nonces[firstIndex/2:][:len(scalars)/2]
+		// The seeds pass through the unwritten commitments of the group.
+		seeds := commitments[firstIndex*curve.AffineSize:][:len(group)*seedSize]
+		defer clear(seeds)
 		entropy.DrawSecrets(entropyState, seeds)
 		for i, nonce := range group {
 			nonce.seed = [seedSize]byte(seeds[i*seedSize:])
 		}
 		expandNonces(len(group), func(input []byte, i int) []byte { return append(input, group[i].seed[:]...) },
-			func(i int, expanded *[expandedNonceSize]byte) { copy(scalars[i*expandedNonceSize:], expanded[:]) })
+			func(i int, expanded *[expandedNonceSize]byte) { scalars[2*i], scalars[2*i+1] = splitNonce(expanded) })
 	})
 	return commitments
 }
 
-// expandNonces passes to useScalars the encodings of the hiding and the binding nonce of each
-// seed, which are 252 bits of each half of H(seed). The group order exceeds 2²⁵² by less than 2¹²⁵,
-// so each is within statistical distance 2⁻¹²⁷ of uniform. The caller must erase the stack.
-func expandNonces(count int, appendSeed sha2.AppendInput, useScalars sha2.UseDigest) {
-	sha2.Sum512Secrets(count, func(input []byte, i int) []byte { return appendSeed(append(input, nonceDomain...), i) },
-		func(i int, digest *[expandedNonceSize]byte) {
-			digest[curve.ScalarSize-1] &= 0x0f
-			digest[expandedNonceSize-1] &= 0x0f
-			useScalars(i, digest)
-		})
+// expandNonces passes H(seed) of each seed to useDigest. The caller must erase the stack.
+func expandNonces(count int, appendSeed sha2.AppendInput, useDigest sha2.UseDigest) {
+	sha2.Sum512Secrets(count, func(input []byte, i int) []byte { return appendSeed(append(input, nonceDomain...), i) }, useDigest)
+}
+
+// splitNonce returns 252 bits of each half of H(seed). Each is within statistical distance 2⁻¹²⁷ of uniform.
+func splitNonce(expanded *[expandedNonceSize]byte) (hiding, binding curve.Scalar) {
+	return curve.TruncateScalar((*[curve.ScalarSize]byte)(expanded[:])), curve.TruncateScalar((*[curve.ScalarSize]byte)(expanded[curve.ScalarSize:]))
 }
 
 // isZero reports, in constant time, whether the nonce is erased or was never generated.
@@ -61,7 +62,7 @@ func (n *Nonce) isZero() bool {
 // Commitment is a signer's validated commitment to one Nonce.
 type Commitment struct {
 	// witnesses holds those of Dᵢ and Eᵢ, at hidingIndex and bindingIndex.
-	witnesses [2]curve.Point
+	witnesses [2]curve.Affine
 }
 
 // ParseCommitments validates and decodes the output of GenerateNoncesAt.
@@ -70,17 +71,11 @@ func ParseCommitments(data []byte) ([]Commitment, error) {
 		return nil, fmt.Errorf("commitments have %d bytes, expected a multiple of %d", len(data), CommitmentSize)
 	}
 	commitments := make([]Commitment, len(data)/CommitmentSize)
-	temporaries := acquireScratch(len(commitments))
-	defer scratches.Put(temporaries)
-	witnesses := temporaries.points[:2*len(commitments)]
-	if index, err := curve.DecodePoints(witnesses, data, curve.AffineSize); err != nil {
+	if index, err := curve.CheckWitnesses(2*len(commitments), curve.LocateInBytes(data, curve.AffineSize)); err != nil {
 		return nil, fmt.Errorf("commitment %d: %w", index/2, err)
 	}
-	if index := curve.FindSmallOrder(witnesses); index >= 0 {
-		return nil, fmt.Errorf("commitment %d: point has small order", index/2)
-	}
 	for i := range commitments {
-		commitments[i].witnesses = [2]curve.Point(witnesses[2*i:])
+		commitments[i].witnesses = [2]curve.Affine{curve.Affine(data[i*CommitmentSize:]), curve.Affine(data[i*CommitmentSize+curve.AffineSize:])}
 	}
 	return commitments, nil
 }

@@ -1,19 +1,17 @@
 package frost
 
 import (
-	"filippo.io/edwards25519"
+	"fmt"
 
 	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/crypto/curve/freelist"
 )
 
-// scratch holds the public temporaries of one batch. points and encodings have one
-// column for each point of a signing package, and a column has one value for each item.
+// scratch holds the public temporaries of one batch.
 type scratch struct {
-	itemCount int
-	points    []curve.Point
-	encodings []curve.Affine
-	scalars   []edwards25519.Scalar
+	// elements has the points that the witnesses of a signing package stand for.
+	elements []byte
+	scalars  []curve.Scalar
 }
 
 var scratches freelist.List[scratch]
@@ -21,25 +19,26 @@ var scratches freelist.List[scratch]
 // acquireScratch returns a value that the caller passes to scratches.Put.
 func acquireScratch(itemCount int) *scratch {
 	s := scratches.Get()
-	s.itemCount = itemCount
-	freelist.ResizeSlice(&s.points, packagePointCount*itemCount)
-	freelist.ResizeSlice(&s.encodings, packagePointCount*itemCount)
+	freelist.ResizeSlice(&s.elements, itemCount*packageItemSize)
 	freelist.ResizeSlice(&s.scalars, itemCount)
 	return s
 }
 
-func (s *scratch) getColumn(pointIndex int) []curve.Point {
-	return s.points[pointIndex*s.itemCount:][:s.itemCount]
+// locateColumn locates one point of each item, in a signing package or in its elements.
+func locateColumn(points []byte, pointIndex int) curve.LocatePoint {
+	return func(index int) *curve.Affine { return getPoint(points, index, pointIndex) }
 }
 
-func (s *scratch) getEncoding(pointIndex, itemIndex int) *curve.Affine {
-	return &s.encodings[pointIndex*s.itemCount+itemIndex]
+func getPoint(points []byte, itemIndex, pointIndex int) *curve.Affine {
+	return (*curve.Affine)(points[itemIndex*packageItemSize+pointIndex*curve.AffineSize:])
 }
 
-// setElements sets the columns from firstIndex to lastIndex to the points that have
-// the given witnesses, and encodes them.
-func (s *scratch) setElements(witnesses *scratch, firstIndex, lastIndex int) {
-	start, end := firstIndex*s.itemCount, (lastIndex+1)*s.itemCount
-	curve.ClearCofactors(s.points[start:end], witnesses.points[start:end])
-	curve.EncodePoints(s.encodings[start:end], s.points[start:end])
+// setElements sets the columns from firstIndex to lastIndex to the points that have the witnesses of signingPackage.
+func (s *scratch) setElements(signingPackage []byte, firstIndex, lastIndex int) error {
+	for pointIndex := firstIndex; pointIndex <= lastIndex; pointIndex++ {
+		if itemIndex, err := curve.ClearCofactors(len(s.scalars), locateColumn(s.elements, pointIndex), locateColumn(signingPackage, pointIndex)); err != nil {
+			return fmt.Errorf("item %d, point %d: %w", itemIndex, pointIndex, err)
+		}
+	}
+	return nil
 }

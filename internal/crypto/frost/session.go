@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"filippo.io/edwards25519"
-
 	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/protocol"
 )
@@ -26,7 +24,7 @@ type Session struct {
 
 	signingPackage   []byte
 	transcripts      []transcript
-	groupCommitments []curve.Point // D + ρ·E
+	groupCommitments []curve.Affine // D + ρ·E
 }
 
 // NewSession builds the signing package. commitments[k][i] is the commitment of
@@ -51,65 +49,45 @@ func NewSession(signers protocol.PartySet, items []Item, commitments [][]Commitm
 		}
 	}
 	s := &Session{members: members, items: items, commitments: commitments}
-	s.buildPackage(signers)
+	if err := s.buildPackage(signers); err != nil {
+		return nil, err
+	}
 	return s, nil
 }
 
 // buildPackage computes on witnesses, which yields a witness of R at no extra cost.
-func (s *Session) buildPackage(signers protocol.PartySet) {
-	witnesses, elements := acquireScratch(len(s.items)), acquireScratch(len(s.items))
-	defer scratches.Put(witnesses)
+func (s *Session) buildPackage(signers protocol.PartySet) (err error) {
+	elements := acquireScratch(len(s.items))
 	defer scratches.Put(elements)
 	statements := make([]statement, len(s.items))
 	for i, item := range s.items {
 		statements[i] = statement{&item.Key.PublicKey, item.Message}
 	}
-	witnesses.sumWitnesses(s.commitments)
-	elements.setElements(witnesses, hidingIndex, bindingIndex)
-	s.transcripts = elements.computeBindingFactors(signers, statements)
-	witnesses.computeGroupCommitments(s.transcripts)
-	elements.setElements(witnesses, resultIndex, resultIndex)
-	elements.computeChallenges(s.transcripts, statements)
-	s.groupCommitments = slices.Clone(elements.getColumn(resultIndex))
-	s.signingPackage = witnesses.encodePackage(resultIndex)
+	s.signingPackage = sumWitnesses(s.commitments, len(s.items))
+	if s.transcripts, err = elements.completePackage(signers, s.signingPackage, statements); err != nil {
+		return err
+	}
+	s.groupCommitments = make([]curve.Affine, len(s.items))
+	for i := range s.groupCommitments {
+		s.groupCommitments[i] = *getPoint(elements.elements, i, resultIndex)
+	}
+	return nil
 }
 
-// sumWitnesses sets the columns of D and E to their witnesses. It overwrites the result column.
-func (s *scratch) sumWitnesses(commitments [][]Commitment) {
-	copyWitnesses := func(column []curve.Point, memberCommitments []Commitment, pointIndex int) []curve.Point {
-		for i := range column {
-			column[i] = memberCommitments[i].witnesses[pointIndex]
-		}
-		return column
+// sumWitnesses returns a signing package that has only the witnesses of D and E.
+func sumWitnesses(commitments [][]Commitment, itemCount int) []byte {
+	signingPackage, terms := make([]byte, itemCount*packageItemSize), make([]curve.LocatePoint, len(commitments))
+	for k, memberCommitments := range commitments {
+		terms[k] = func(index int) *curve.Affine { return &memberCommitments[index/2].witnesses[index%2] }
 	}
-	for index := range resultIndex {
-		sums := copyWitnesses(s.getColumn(index), commitments[0], index)
-		for _, memberCommitments := range commitments[1:] {
-			curve.AddPoints(sums, copyWitnesses(s.getColumn(resultIndex), memberCommitments, index))
-		}
-	}
-}
-
-// encodePackage returns the encodings of the columns up to lastIndex, ordered by item.
-func (s *scratch) encodePackage(lastIndex int) []byte {
-	pointCount := (lastIndex + 1) * s.itemCount
-	curve.EncodePoints(s.encodings[:pointCount], s.points[:pointCount])
-	signingPackage := make([]byte, 0, pointCount*curve.AffineSize)
-	for i := range s.itemCount {
-		for index := range lastIndex + 1 {
-			signingPackage = append(signingPackage, s.getEncoding(index, i)[:]...)
-		}
-	}
+	curve.SumPoints(2*itemCount, func(index int) *curve.Affine { return getPoint(signingPackage, index/2, index%2) }, terms)
 	return signingPackage
 }
 
 // SumCommitments returns the affine witnesses of D and E for one item, whose message
 // need not be known yet. commitments is as for NewSession.
 func SumCommitments(commitments [][]Commitment) []byte {
-	witnesses := acquireScratch(1)
-	defer scratches.Put(witnesses)
-	witnesses.sumWitnesses(commitments)
-	return witnesses.encodePackage(bindingIndex)
+	return sumWitnesses(commitments, 1)[:CommitmentSumsSize]
 }
 
 // GetPackage returns the signing package, which the caller must not modify.
@@ -174,26 +152,25 @@ func (s *Session) hasCancelledCommitments() bool {
 }
 
 // sumShares returns z for each item, or false if a share is malformed.
-func (s *Session) sumShares(shares [][]byte) ([]edwards25519.Scalar, bool) {
-	responses := make([]edwards25519.Scalar, len(s.items))
-	var share edwards25519.Scalar
+func (s *Session) sumShares(shares [][]byte) ([]curve.Scalar, bool) {
+	responses := make([]curve.Scalar, len(s.items))
 	for _, memberShares := range shares {
 		for i := range responses {
-			if !s.decodeShare(&share, memberShares, i) {
+			share, isWellFormed := s.decodeShare(memberShares, i)
+			if !isWellFormed {
 				return nil, false
 			}
-			responses[i].Add(&responses[i], &share)
+			responses[i] = responses[i].Add(share)
 		}
 	}
 	return responses, true
 }
 
-func (s *Session) decodeShare(share *edwards25519.Scalar, memberShares []byte, itemIndex int) bool {
+func (s *Session) decodeShare(memberShares []byte, itemIndex int) (share curve.Scalar, isWellFormed bool) {
 	if len(memberShares) != len(s.items)*ShareSize {
-		return false
+		return curve.Scalar{}, false
 	}
-	_, err := share.SetCanonicalBytes(memberShares[itemIndex*ShareSize:][:ShareSize])
-	return err == nil
+	return curve.DecodeScalar((*[ShareSize]byte)(memberShares[itemIndex*ShareSize:]))
 }
 
 // findCulprits checks the shares, zᵢ·G = Dᵢ + ρ·Eᵢ + c·λᵢ·PKᵢ, as one batch per member. The items
@@ -204,32 +181,32 @@ func (s *Session) findCulprits(shares [][]byte) (culprits protocol.PartySet, err
 		batches[k] = curve.NewBatch()
 	}
 	// challengeSums holds, for each key and member, the sum of the weighted challenges.
-	challengeSums := make(map[*GroupKey][]edwards25519.Scalar)
-	var share, scalar edwards25519.Scalar
-	var nonceCommitments [2]curve.Point
+	challengeSums := make(map[*GroupKey][]curve.Scalar)
+	cofactor := curve.ConvertScalar(curve.NewSmallScalar(8))
 	for i, item := range s.items {
 		sums := challengeSums[item.Key]
 		if sums == nil {
-			sums = make([]edwards25519.Scalar, len(s.members))
+			sums = make([]curve.Scalar, len(s.members))
 			challengeSums[item.Key] = sums
 		}
 		for k, member := range s.members {
-			if !s.decodeShare(&share, shares[k], i) {
+			share, isWellFormed := s.decodeShare(shares[k], i)
+			if !isWellFormed {
 				culprits = culprits.With(member)
 				continue
 			}
-			curve.ClearCofactors(nonceCommitments[:], s.commitments[k][i].witnesses[:])
-			weight := batches[k].AddPublicEquation(&share)
-			batches[k].AddTerm(&weight, &nonceCommitments[hidingIndex])
-			batches[k].AddTerm(scalar.Multiply(&weight, &s.transcripts[i].bindingFactor), &nonceCommitments[bindingIndex])
-			sums[k].MultiplyAdd(&weight, &s.transcripts[i].challenge, &sums[k])
+			weight, witnesses := batches[k].AddPublicEquation(share), &s.commitments[k][i].witnesses
+			witnessWeight := weight.Multiply(cofactor)
+			batches[k].AddTerm(witnessWeight, &witnesses[hidingIndex])
+			batches[k].AddTerm(witnessWeight.Multiply(s.transcripts[i].bindingFactor), &witnesses[bindingIndex])
+			sums[k] = weight.MultiplyAdd(s.transcripts[i].challenge, sums[k])
 		}
 	}
 	if err := s.addKeyTerms(batches, challengeSums); err != nil {
 		return 0, err
 	}
 	for k, member := range s.members {
-		if !batches[k].Verify() {
+		if !batches[k].VerifyTimesCofactor() {
 			culprits = culprits.With(member)
 		}
 	}
@@ -237,10 +214,10 @@ func (s *Session) findCulprits(shares [][]byte) (culprits protocol.PartySet, err
 }
 
 // addKeyTerms adds challengeSums[key][k]·λₖ·PKₖ to batches[k], for each key.
-func (s *Session) addKeyTerms(batches []*curve.Batch, challengeSums map[*GroupKey][]edwards25519.Scalar) error {
-	lagrange := make([]*edwards25519.Scalar, len(s.members))
+func (s *Session) addKeyTerms(batches []*curve.Batch, challengeSums map[*GroupKey][]curve.Scalar) error {
+	lagrange := make([]curve.Scalar, len(s.members))
 	for k, member := range s.members {
-		lagrange[k] = ComputeLagrangeCoefficient(s.members, member)
+		lagrange[k] = curve.ConvertScalar(ComputeLagrangeCoefficient(s.members, member))
 	}
 	for key, sums := range challengeSums {
 		keyCommitments, err := key.decodeCommitments()
@@ -252,17 +229,17 @@ func (s *Session) addKeyTerms(batches []*curve.Batch, challengeSums map[*GroupKe
 		}
 		for k, member := range s.members {
 			publicShare := curve.EvaluateCommitments(keyCommitments, uint8(member))
-			batches[k].AddTerm(sums[k].Multiply(&sums[k], lagrange[k]), curve.NewPoint(&publicShare))
+			batches[k].AddLibraryTerm(sums[k].Multiply(lagrange[k]), &publicShare)
 		}
 	}
 	return nil
 }
 
-func (s *Session) encodeSignatures(responses []edwards25519.Scalar) []byte {
-	signatures := make([]byte, 0, len(responses)*SignatureSize)
-	for i := range responses {
-		signatures = append(signatures, s.transcripts[i].encodedR[:]...)
-		signatures = append(signatures, responses[i].Bytes()...)
+func (s *Session) encodeSignatures(responses []curve.Scalar) []byte {
+	signatures := make([]byte, len(responses)*SignatureSize)
+	for i, response := range responses {
+		signature := signatures[i*SignatureSize:]
+		response.StoreBytes((*[curve.ScalarSize]byte)(signature[copy(signature, s.transcripts[i].encodedR[:]):]))
 	}
 	return signatures
 }

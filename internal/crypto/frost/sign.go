@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"filippo.io/edwards25519"
-
 	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/protocol"
 )
@@ -13,8 +11,8 @@ import (
 // PreparedShare holds the public factors of one signer's share of one signature.
 // Preparing is most of the work of signing, and needs no secret.
 type PreparedShare struct {
-	bindingFactor edwards25519.Scalar // ρ
-	keyFactor     edwards25519.Scalar // λ·c
+	bindingFactor curve.Scalar // ρ
+	keyFactor     curve.Scalar // λ·c
 }
 
 // PrepareShares checks signers and signingPackage, which are untrusted, and
@@ -56,11 +54,11 @@ func prepareTranscripts(self protocol.PartyID, signers protocol.PartySet, transc
 	if !self.IsValid() || !signers.Contains(self) {
 		return nil, fmt.Errorf("%v is not among the signers (%v)", self, signers)
 	}
-	lagrange := ComputeLagrangeCoefficient(members, self)
+	lagrange := curve.ConvertScalar(ComputeLagrangeCoefficient(members, self))
 	prepared := make([]PreparedShare, len(transcripts))
 	for i := range transcripts {
 		prepared[i].bindingFactor = transcripts[i].bindingFactor
-		prepared[i].keyFactor.Multiply(lagrange, &transcripts[i].challenge)
+		prepared[i].keyFactor = lagrange.Multiply(transcripts[i].challenge)
 	}
 	return prepared, nil
 }
@@ -71,7 +69,7 @@ type ShareInput struct {
 	// Secret is the key share, or for a derived key the share of its root.
 	Secret *[32]byte
 	// Tweak is nil unless the key is derived.
-	Tweak *edwards25519.Scalar
+	Tweak *curve.Scalar
 	Nonce *Nonce
 }
 
@@ -105,17 +103,15 @@ func AppendShares(shares []byte, inputs []ShareInput) ([]byte, error) {
 }
 
 func (input *ShareInput) computeShare(share []byte, expandedNonce *[expandedNonceSize]byte) error {
-	var z, hiding, binding edwards25519.Scalar
-	if _, err := z.SetCanonicalBytes(input.Secret[:]); err != nil {
-		return fmt.Errorf("key share: %w", err)
+	secret, isCanonical := curve.DecodeScalar(input.Secret)
+	if !isCanonical {
+		return errors.New("key share is not below the group order")
 	}
 	if input.Tweak != nil {
-		z.Add(&z, input.Tweak)
+		secret = secret.Add(*input.Tweak)
 	}
-	curve.SetTruncatedScalar(&hiding, (*[curve.ScalarSize]byte)(expandedNonce[:]))
-	curve.SetTruncatedScalar(&binding, (*[curve.ScalarSize]byte)(expandedNonce[curve.ScalarSize:]))
-	z.MultiplyAdd(&z, &input.Prepared.keyFactor, &hiding)
-	copy(share, z.MultiplyAdd(&binding, &input.Prepared.bindingFactor, &z).Bytes())
+	hiding, binding := splitNonce(expandedNonce)
+	binding.MultiplyAdd(input.Prepared.bindingFactor, secret.MultiplyAdd(input.Prepared.keyFactor, hiding)).StoreBytes((*[ShareSize]byte)(share))
 	return nil
 }
 

@@ -44,9 +44,9 @@ type statement struct {
 // transcript holds the public values of one signature, which the coordinator
 // and every signer derive from the signing package.
 type transcript struct {
-	bindingFactor edwards25519.Scalar // ρ
+	bindingFactor curve.Scalar // ρ
 	encodedR      [curve.CompressedSize]byte
-	challenge     edwards25519.Scalar // c
+	challenge     curve.Scalar // c
 }
 
 // verifyPackage returns a transcript for each statement, if the coordinator has
@@ -61,22 +61,24 @@ func verifyPackage(signers protocol.PartySet, signingPackage []byte, statements 
 	}
 	elements := acquireScratch(len(statements))
 	defer scratches.Put(elements)
-	if err := elements.decodePackage(signingPackage, resultIndex); err != nil {
+	if err := elements.setElements(signingPackage, hidingIndex, resultIndex); err != nil {
 		return nil, err
 	}
 	transcripts := elements.computeBindingFactors(signers, statements)
 	elements.computeChallenges(transcripts, statements)
 
-	// 0·G = (D − R) + ρ·E
-	differences, binding := elements.getColumn(hidingIndex), elements.getColumn(bindingIndex)
-	curve.SubtractPoints(differences, elements.getColumn(resultIndex))
-	equations := curve.NewBatch()
+	// 0·G = (D − R) + ρ·E is 8 times the same equation of the witnesses.
+	locateDifference := locateColumn(elements.elements, hidingIndex)
+	curve.SubtractPoints(len(transcripts), locateDifference, locateColumn(signingPackage, hidingIndex), locateColumn(signingPackage, resultIndex))
+	equations, weights := curve.NewBatch(), elements.scalars
 	for i := range transcripts {
-		weight := equations.DrawWeight()
-		equations.AddTerm(&weight, &differences[i])
-		equations.AddTerm(weight.Multiply(&weight, &transcripts[i].bindingFactor), &binding[i])
+		weights[i] = equations.DrawWeight()
+		equations.AddTerm(weights[i].Multiply(transcripts[i].bindingFactor), getPoint(signingPackage, i, bindingIndex))
 	}
-	if !equations.Verify() {
+	for i, weight := range weights {
+		equations.AddTerm(weight, locateDifference(i))
+	}
+	if !equations.VerifyTimesCofactor() {
 		return nil, errors.New("a group commitment does not follow from the signing package")
 	}
 	return transcripts, nil
@@ -87,36 +89,28 @@ func deriveTranscript(signers protocol.PartySet, commitmentSums []byte, s statem
 	if len(commitmentSums) != CommitmentSumsSize {
 		return t, fmt.Errorf("signing package has %d bytes, expected %d", len(commitmentSums), CommitmentSumsSize)
 	}
-	elements, statements := acquireScratch(1), []statement{s}
+	elements, signingPackage := acquireScratch(1), make([]byte, packageItemSize)
 	defer scratches.Put(elements)
-	if err := elements.decodePackage(commitmentSums, bindingIndex); err != nil {
+	copy(signingPackage, commitmentSums)
+	transcripts, err := elements.completePackage(signers, signingPackage, []statement{s})
+	if err != nil {
 		return t, err
 	}
-	transcripts := elements.computeBindingFactors(signers, statements)
-	elements.computeGroupCommitments(transcripts)
-	curve.EncodePoints(elements.encodings[resultIndex:], elements.getColumn(resultIndex))
-	elements.computeChallenges(transcripts, statements)
 	return transcripts[0], nil
 }
 
-// decodePackage sets the columns up to lastIndex to the points of the witnesses in signingPackage.
-func (s *scratch) decodePackage(signingPackage []byte, lastIndex int) error {
-	for index := 0; index <= lastIndex && s.itemCount > 0; index++ {
-		if itemIndex, err := curve.DecodePoints(s.getColumn(index), signingPackage[index*curve.AffineSize:], (lastIndex+1)*curve.AffineSize); err != nil {
-			return fmt.Errorf("item %d, point %d: %w", itemIndex, index, err)
-		}
+// completePackage sets the witness of each D + ρ·E in signingPackage, from those of D and E.
+func (s *scratch) completePackage(signers protocol.PartySet, signingPackage []byte, statements []statement) ([]transcript, error) {
+	if err := s.setElements(signingPackage, hidingIndex, bindingIndex); err != nil {
+		return nil, err
 	}
-	s.setElements(s, hidingIndex, lastIndex)
-	return nil
-}
-
-// computeGroupCommitments sets the result column to D + ρ·E.
-func (s *scratch) computeGroupCommitments(transcripts []transcript) {
-	for i := range transcripts {
-		s.scalars[i] = transcripts[i].bindingFactor
+	transcripts := s.computeBindingFactors(signers, statements)
+	curve.AddMultiples(s.scalars, locateColumn(signingPackage, resultIndex), locateColumn(signingPackage, hidingIndex), locateColumn(signingPackage, bindingIndex))
+	if err := s.setElements(signingPackage, resultIndex, resultIndex); err != nil {
+		return nil, err
 	}
-	curve.MultiplyPoints(s.getColumn(resultIndex), s.scalars, s.getColumn(bindingIndex))
-	curve.AddPoints(s.getColumn(resultIndex), s.getColumn(hidingIndex))
+	s.computeChallenges(transcripts, statements)
+	return transcripts, nil
 }
 
 var (
@@ -135,10 +129,10 @@ func encodeGroupCommitment(sum *curve.Affine) [curve.CompressedSize]byte {
 }
 
 // computeBindingFactors returns transcripts with ρ = H(signers ‖ D ‖ E ‖ PK ‖ message),
-// from the encodings of D and E. Only the last field has a variable length.
+// from the encodings of D and E. Only the last field has a variable length. It leaves each ρ in s.scalars too.
 func (s *scratch) computeBindingFactors(signers protocol.PartySet, statements []statement) []transcript {
 	curve.HashToScalars(s.scalars, func(input []byte, i int) []byte {
-		encodedD, encodedE := s.getEncoding(hidingIndex, i).Compress(), s.getEncoding(bindingIndex, i).Compress()
+		encodedD, encodedE := getPoint(s.elements, i, hidingIndex).Compress(), getPoint(s.elements, i, bindingIndex).Compress()
 		input = append(append(input, bindingDomain...), byte(signers))
 		input = append(append(input, encodedD[:]...), encodedE[:]...)
 		return append(append(input, statements[i].publicKey[:]...), statements[i].message...)
@@ -154,7 +148,7 @@ func (s *scratch) computeBindingFactors(signers protocol.PartySet, statements []
 // each transcript, from the encodings of D + ρ·E.
 func (s *scratch) computeChallenges(transcripts []transcript, statements []statement) {
 	for i := range transcripts {
-		transcripts[i].encodedR = encodeGroupCommitment(s.getEncoding(resultIndex, i))
+		transcripts[i].encodedR = encodeGroupCommitment(getPoint(s.elements, i, resultIndex))
 	}
 	curve.HashToScalars(s.scalars, func(input []byte, i int) []byte {
 		return curve.AppendChallengeInput(input, transcripts[i].encodedR[:], statements[i].publicKey[:], statements[i].message)

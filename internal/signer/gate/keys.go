@@ -3,8 +3,7 @@ package gate
 import (
 	"fmt"
 
-	"filippo.io/edwards25519"
-
+	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/crypto/derive"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/signer/share"
@@ -15,7 +14,7 @@ type itemSecret struct {
 	publicKey *[publicKeySize]byte
 	// secret is the share of an independent key, or that of the root if tweak is not nil.
 	secret *[32]byte
-	tweak  *edwards25519.Scalar
+	tweak  *curve.Scalar
 }
 
 // keySelection finds the secrets for the logged keys of one job, and derives them in one batch.

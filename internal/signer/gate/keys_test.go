@@ -26,7 +26,7 @@ func deriveKey(clusterID protocol.Digest, keyID string) (*frost.GroupKey, frostt
 	var shares frosttest.Shares
 	for i := range shares {
 		secret := assert.RequireValue(new(edwards25519.Scalar).SetCanonicalBytes(rootShares[i].Secret[:]))
-		shares[i] = frost.KeyShare{PublicKey: derived.PublicKey, Secret: [32]byte(secret.Add(secret, &derived.Tweak).Bytes())}
+		shares[i] = frost.KeyShare{PublicKey: derived.PublicKey, Secret: [32]byte(secret.Add(secret, derived.Tweak.ConvertToLibrary()).Bytes())}
 	}
 	return new(frost.NewDerivedKey(rootKey.Commitments, &derived)), shares
 }
