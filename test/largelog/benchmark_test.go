@@ -239,7 +239,8 @@ func waitForState(b *testing.B, unit string, start time.Time, check func() error
 }
 
 // BenchmarkRejoin wipes a party under load, while two of its peers send false stored data. Two
-// other parties are killed as soon as it counts, so each later answer needs it. The load is then fresh, and then mixed with old IDs.
+// other parties are killed as soon as it counts, so each later answer needs it. The load is then mixed with old IDs,
+// and then fresh until the party is complete.
 func BenchmarkRejoin(b *testing.B) {
 	var forger storeForger
 	forger.isEnabled.Store(true)
@@ -262,17 +263,23 @@ func BenchmarkRejoin(b *testing.B) {
 	tasks.Wait()
 	running.KillParties(killedParties)
 	reportMetric(b, readMetric(b, party, "fetched_bytes_total")/1e6, "rejoin-MB")
-	var backfill sync.WaitGroup
-	defer backfill.Wait()
-	if *awaitsBackfill {
-		backfill.Go(func() { measureBackfill(b, party, start) })
-	}
-	sendFreshRequests(b.Context(), b, "five-", running, sdk, *loadDuration)
+	backfill, endBackfill := context.WithCancel(b.Context())
+	go func() {
+		defer endBackfill()
+		if *awaitsBackfill {
+			measureBackfill(b, party, start)
+		}
+	}()
+	defer func() { <-backfill.Done() }()
 	tasks.Go(func() { sendFreshRequests(b.Context(), b, "mixed-", running, sdk, *loadDuration) })
 	summary, err := sendOldRequests(b, sdk)
 	checkSummary(b, "old", summary, err)
 	tasks.Wait()
 	reportMetric(b, readMetric(b, party, "fetched_bytes_total")/1e6, "mixed-MB")
+	sendFreshRequests(b.Context(), b, "five-", running, sdk, *loadDuration)
+	if backfill.Err() == nil {
+		sendFreshRequests(backfill, b, "backfill-", running, sdk, time.Hour)
+	}
 	running.StartParties(b, killedParties)
 	running.WaitForParties(b, killedParties)
 }

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 
-	"golang.org/x/crypto/cryptobyte"
-
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -17,30 +15,35 @@ var errDamagedChild = errors.New("the next block must be repaired first")
 // backfillBlocks fetches the blocks that a snapshot sync has skipped, newest first.
 // It continues below them while the stored blocks are of another history.
 func (c *chainStore) backfillBlocks() error {
+	// The first step shows soon whether the peers have the blocks. Later ones are longer, because each empties the pipeline.
+	stepSize := uint64(blocksPerRange)
 	for begin, end := c.getMissingBlocks(); begin < end; begin, end = c.getMissingBlocks() {
 		// The start has skipped an unreadable snapshot, and the replay has not reached its height yet.
 		if err := checkHeight(end-1, c.GetHeight()); err != nil {
 			return err
 		}
-		// Ranges are aligned with segments, so none has both archived and retained blocks.
-		rangeBegin := max(begin, (end-1)/blocksPerRange*blocksPerRange)
+		// Steps are aligned with segments, so none has both archived and retained blocks.
+		stepBegin := max(begin, (end-1)/stepSize*stepSize)
+		stepSize = c.limits.chainSegmentSize
 		if err := c.restoreSegment(end - 1); err != nil {
 			return err
 		}
-		parent, err := c.restoreBlocks(rangeBegin, end)
-		if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, errDamagedChild) {
-			return err // A peer that was not asked, or has not answered, may hold the block.
-		} else if err != nil {
-			return fmt.Errorf("%w; if the other parties archived the block with an earlier release, one must configure that archive", errors.Join(err, c.recordPeerArchivedHeight()))
-		}
-		if rangeBegin == begin && begin > 1 {
+		storedBegin, parent, err := c.restoreBlocks(stepBegin, end)
+		if storedBegin == begin && begin > 1 {
 			below, err := readBlockHeader(c.blocks.table, begin-1)
 			if err != nil || below.Block.ComputeDigest() != parent {
 				begin = 1
 			}
 		}
-		if err := c.checkWrite(c.progress.saveProgress(func(p *progress) { p.recordBackfill(begin, rangeBegin) })); err != nil {
-			return err
+		if storedBegin < end && c.Err() == nil {
+			if err := c.checkWrite(c.progress.saveProgress(func(p *progress) { p.recordBackfill(begin, storedBegin) })); err != nil {
+				return err
+			}
+		}
+		if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, errDamagedChild) {
+			return err // A peer that was not asked, or has not answered, may hold the block.
+		} else if err != nil {
+			return fmt.Errorf("%w; if the other parties archived the block with an earlier release, one must configure that archive", errors.Join(err, c.recordPeerArchivedHeight()))
 		}
 		if begin, end := c.getMissingBlocks(); begin == end {
 			c.logger.Info("fetched all old blocks")
@@ -80,7 +83,7 @@ func (c *chainStore) repairBlocks(begin, end uint64) (failures error) {
 			end--
 			continue
 		}
-		if _, err := c.restoreBlocks(gapBegin, end); errors.Is(err, errDamagedChild) {
+		if _, _, err := c.restoreBlocks(gapBegin, end); errors.Is(err, errDamagedChild) {
 			childErr = err
 		} else {
 			failures = errors.Join(failures, err)
@@ -94,7 +97,7 @@ func (c *chainStore) repairBlocks(begin, end uint64) (failures error) {
 // ones above them. It schedules the repair of the next lower range if that is foreign too.
 func (c *chainStore) replaceForeignBlocks(begin, end uint64) error {
 	if childHeight := c.findForeignEnd(begin, end); childHeight > begin {
-		if _, err := c.restoreBlocks(begin, childHeight); err != nil {
+		if _, _, err := c.restoreBlocks(begin, childHeight); err != nil {
 			return err
 		}
 	}
@@ -125,25 +128,26 @@ func (c *chainStore) restoreSegment(height uint64) error {
 }
 
 // restoreBlocks fetches those of the blocks [begin, end) that are not intact or not
-// in the chain, and makes them durable. begin is at least 1. It returns the
-// digest of the block below begin.
-func (c *chainStore) restoreBlocks(begin, end uint64) (parent protocol.Digest, err error) {
+// in the chain, and makes them durable. They are in one segment, and begin is at least 1. It returns the height from
+// which they are restored and the digest of the block below that. The height is above begin only with an error.
+func (c *chainStore) restoreBlocks(begin, end uint64) (storedBegin uint64, parent protocol.Digest, err error) {
 	expected, err := c.blocks.readDigest(end - 1)
 	if err = c.checkBlockRead(end, err); errors.Is(err, ErrCorrupt) {
-		return parent, fmt.Errorf("fetch block %d: %w", end-1, errDamagedChild)
+		return end, parent, fmt.Errorf("fetch block %d: %w", end-1, errDamagedChild)
 	} else if err != nil {
-		return parent, err
+		return end, parent, err
 	}
 	// The next process must verify this range: the inventory sees neither a record that a power loss
 	// has zeroed, nor a foreign one below a restored link. The backfill has its own progress.
 	if !c.progress.current.Load().isMissing(end - 1) {
 		if err := c.checkWrite(c.repairer.saveDamage()); err != nil {
-			return parent, err
+			return end, parent, err
 		}
 	}
 	cursor := c.blocks.table.NewCursor()
 	defer cursor.Close()
-	for end > begin && c.ctx.Err() == nil {
+	var fetchErr error
+	for end > begin && fetchErr == nil && c.ctx.Err() == nil {
 		header, err := readBlockHeader(cursor, end-1)
 		if err == nil && header.Block.ComputeDigest() == expected {
 			end, expected = end-1, header.Block.Parent
@@ -154,17 +158,10 @@ func (c *chainStore) restoreBlocks(begin, end uint64) (parent protocol.Digest, e
 		if err != nil {
 			gapBegin = findGapBegin(cursor, begin, end)
 		}
-		for end > gapBegin {
-			count := min(end-gapBegin, (end-1)%blocksPerRange+1)
-			count, expected, err = c.fetchBlocks(RecordRange{Table: TableBlocks, First: end - 1, Count: count}, expected)
-			if err != nil {
-				return parent, fmt.Errorf("fetch block %d: %w", end-1, err)
-			}
-			end -= count
-		}
+		end, expected, fetchErr = c.fetchBlocks(gapBegin, end, expected)
 		cursor.Close() // A repair may have replaced its file.
 	}
-	return expected, errors.Join(c.checkWrite(c.blocks.table.Sync()), c.ctx.Err())
+	return end, expected, errors.Join(fetchErr, c.checkWrite(c.blocks.table.Sync()), c.ctx.Err())
 }
 
 // findGapBegin returns the lowest height from which all blocks below end are
@@ -176,48 +173,6 @@ func findGapBegin(reader recordReader, begin, end uint64) uint64 {
 		}
 	}
 	return end
-}
-
-// fetchBlocks stores a prefix of requested, whose first block has the digest
-// expected. It returns their number and the digest of the next lower block.
-func (c *chainStore) fetchBlocks(requested RecordRange, expected protocol.Digest) (count uint64, parent protocol.Digest, err error) {
-	var ascending [][]byte
-	_, err = c.fetchRecords(c.ctx, ReachBackground, requested, func(records [][]byte) error {
-		if c.isUnprovenMismatch(records[0], requested.First, expected) {
-			return ErrUnprovenRequest
-		}
-		ascending, parent = make([][]byte, len(records)), expected
-		for i, record := range records {
-			block, err := c.verifyBlock(record, requested.First-uint64(i), parent)
-			if err != nil {
-				return err
-			}
-			// A peer's own encoding could be padded.
-			if ascending[len(records)-1-i], err = block.marshalRecord(); err != nil {
-				return err
-			}
-			parent = block.Block.Parent
-		}
-		return nil
-	})
-	if err != nil {
-		return 0, parent, err
-	}
-	count = uint64(len(ascending))
-	return count, parent, c.checkWrite(c.blocks.table.Repair(requested.First+1-count, ascending...))
-}
-
-// isUnprovenMismatch reports whether record has a block whose digest is not expected,
-// although it can be the true one: the stored child, which names expected, may be foreign.
-func (c *chainStore) isUnprovenMismatch(record cryptobyte.String, height uint64, expected protocol.Digest) bool {
-	received, err := parseBlockHeader(&record, height)
-	if err != nil || received.Block.ComputeDigest() == expected {
-		return false
-	}
-	if own, err := c.blocks.readHeader(height); err == nil && own.Block.ComputeDigest() == received.Block.ComputeDigest() {
-		return true
-	}
-	return !c.isDigestProven(height, expected)
 }
 
 // isDigestProven reports whether the stored blocks link digest, as that of the block at height,
@@ -237,17 +192,4 @@ func (c *chainStore) isDigestProven(height uint64, digest protocol.Digest) bool 
 		height, digest = height+1, child.Block.ComputeDigest()
 	}
 	return false
-}
-
-// verifyBlock checks a peer's record. It drops an invalid certificate, since the
-// digest alone proves the block.
-func (c *chainStore) verifyBlock(record []byte, height uint64, digest protocol.Digest) (*storedBlock, error) {
-	block, err := verifyBlockRecord(record, height, digest)
-	if err != nil {
-		return nil, err
-	}
-	if block.Certificate != nil && c.peers.VerifyFinalization(block.Block, block.Certificate) != nil {
-		block.Certificate = nil
-	}
-	return block, nil
 }

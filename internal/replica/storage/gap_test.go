@@ -118,7 +118,7 @@ func restoreBelowForeignChild(t *testing.T, isDamaged bool) error {
 	}
 	store := assert.RequireValue(openWithLimits(t.Context(), directory, Options{Owner: testOwner, Peers: honestPeers{peers}, Logger: slog.New(slog.DiscardHandler)}, testLimits))
 	t.Cleanup(func() { _ = store.Close() })
-	_, err := store.restoreBlocks(foreignBegin-1, foreignBegin)
+	_, _, err := store.restoreBlocks(foreignBegin-1, foreignBegin)
 	return err
 }
 
@@ -196,7 +196,7 @@ func TestOnlyProvenChildCausesBlameOfPeer(t *testing.T) {
 			}
 			store = openTestStore(t, directory)
 			store.peers = mismatchPeers{record: record}
-			_, err := store.restoreBlocks(requestedHeight, requestedHeight+1)
+			_, _, err := store.restoreBlocks(requestedHeight, requestedHeight+1)
 			if err == nil || errors.Is(err, ErrUnprovenRequest) == test.expectsBlame {
 				t.Errorf("error is %v, expected a rejection with blame: %t", err, test.expectsBlame)
 			}

@@ -39,6 +39,8 @@ type limits struct {
 	held       heldLimits
 	// minJoinerGap is the number of unindexed entries from which a start does not wait for them.
 	minJoinerGap uint64
+	// certificateInterval is the least distance between the certificates that are kept of one response of blocks.
+	certificateInterval int
 }
 
 func getDefaultLimits() limits {
@@ -46,7 +48,7 @@ func getDefaultLimits() limits {
 		chainSegmentSize: SegmentSize, retainedBlockCount: RetainedBlockCount, snapshotScrubInterval: 10 * time.Second,
 		filesPerInventoryStep: 2048, blockCacheBytes: 16 << 20, cacheSlots: 8192, ids: idindex.GetDefaultLimits(), minJoinerGap: defaultMinJoinerGap,
 		logSegmentSize: SegmentSize, archiveInterval: 10 * time.Second, archiveScrubInterval: 30 * 24 * time.Hour,
-		held: heldLimits{segmentSize: 1 << 14, byteCount: 1 << 30},
+		held: heldLimits{segmentSize: 1 << 14, byteCount: 1 << 30}, certificateInterval: 64,
 	}
 }
 

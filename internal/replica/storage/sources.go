@@ -32,6 +32,8 @@ const (
 	ReachPublic
 	// ReachBackground adds both, for repairs, the backfill and the archiver.
 	ReachBackground
+	// reachBlockPipeline is ReachBackground for the small requests of a blockPipeline.
+	reachBlockPipeline
 	reachCount
 )
 
@@ -57,6 +59,8 @@ var reachRules = [reachCount]reachRule{
 	ReachPublic:     {usesArchive: true, usesPeers: true, prefetches: true, permitCount: MaxPublicReadCount, peerDelay: 200 * time.Millisecond},
 	// A response has up to 4 MiB, which should not load the links of the peers as well.
 	ReachBackground: {usesArchive: true, usesPeers: true, prefetches: true, permitCount: 16, waitsForPermit: true, peerDelay: 5 * time.Second},
+	// A request holds its permit while it waits for an earlier one, so none may wait for a permit. The backfill and one repair can run at a time.
+	reachBlockPipeline: {usesArchive: true, usesPeers: true, permitCount: 2 * maxBlockRequestCount, peerDelay: 5 * time.Second},
 }
 
 func newPermitPools() (pools [reachCount]chan struct{}) {
@@ -103,7 +107,7 @@ func (e *environment) fetchRecords(ctx context.Context, reach Reach, requested R
 		return nil, &fetchError{requested, err}
 	}
 	defer func() { <-e.permits[reach] }()
-	requested.IsLocalOnly, requested.IsBackground = reach == ReachHolders, reach == ReachBackground && e.isStarted.Load()
+	requested.IsLocalOnly, requested.IsBackground = reach == ReachHolders, reach >= ReachBackground && e.isStarted.Load()
 	records, err := raceSources(ctx, sources, hedgeDelay, requested, verify)
 	if err != nil {
 		return nil, &fetchError{requested, err}

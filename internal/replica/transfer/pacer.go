@@ -32,16 +32,16 @@ func (p *pacer) setCongested(isCongested bool) {
 	p.isCongested = isCongested
 }
 
-// waitForTurn returns the size that the caller may request. It must call chargeResponse with that size, also after an error.
-func (p *pacer) waitForTurn(ctx context.Context) (byteLimit int, err error) {
-	startAt, byteLimit := p.reserveTurn(time.Now())
+// waitForTurn returns the size, up to maxBytes, that the caller may request. It must call chargeResponse with that size, also after an error.
+func (p *pacer) waitForTurn(ctx context.Context, maxBytes int) (byteLimit int, err error) {
+	startAt, byteLimit := p.reserveTurn(time.Now(), maxBytes)
 	return byteLimit, wait.SleepUntil(ctx, startAt)
 }
 
-func (p *pacer) reserveTurn(now time.Time) (startAt time.Time, byteLimit int) {
+func (p *pacer) reserveTurn(now time.Time, maxBytes int) (startAt time.Time, byteLimit int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	byteLimit = min(max(int(p.rate*pacedResponseTime.Seconds()), minResponseBytes), maxResponseBytes)
+	byteLimit = min(max(int(p.rate*pacedResponseTime.Seconds()), minResponseBytes), maxBytes)
 	if startAt = p.idleAt; startAt.Before(now) {
 		startAt = now
 	}

@@ -15,7 +15,7 @@ func runPacer(p *pacer, now *time.Time, duration time.Duration) float64 {
 	byteCount, begin := 0, *now
 	for len(turns) > 0 || now.Sub(begin) < duration {
 		for len(turns) < 10 && now.Sub(begin) < duration {
-			startAt, byteLimit := p.reserveTurn(*now)
+			startAt, byteLimit := p.reserveTurn(*now, maxResponseBytes)
 			turns = append(turns, turn{startAt, byteLimit})
 		}
 		*now, byteCount = turns[0].startAt, byteCount+turns[0].byteLimit
@@ -41,7 +41,7 @@ func TestPacerFollowsCongestion(t *testing.T) {
 func TestUnusedReservationsDelayNothing(t *testing.T) {
 	p, now := &pacer{rate: minRate}, time.Unix(0, 0)
 	for range 1000 {
-		startAt, byteLimit := p.reserveTurn(now)
+		startAt, byteLimit := p.reserveTurn(now, maxResponseBytes)
 		if startAt != now {
 			t.Fatalf("a small request waits for %s", startAt.Sub(now))
 		}

@@ -31,7 +31,11 @@ func (s *Service) FetchRecords(ctx context.Context, requested storage.RecordRang
 		request.GetRecords().Records = append(request.GetRecords().Records, uint64(id))
 	}
 	if requested.IsBackground {
-		byteLimit, err := s.pacer.waitForTurn(ctx)
+		maxBytes := maxResponseBytes
+		if requested.Table == storage.TableBlocks {
+			maxBytes = minResponseBytes // The store sends many such requests at a time.
+		}
+		byteLimit, err := s.pacer.waitForTurn(ctx, maxBytes)
 		defer func() { s.pacer.chargeResponse(time.Now(), byteLimit, countBytes(verified)) }()
 		if err != nil {
 			return nil, err
@@ -43,7 +47,9 @@ func (s *Service) FetchRecords(ctx context.Context, requested storage.RecordRang
 		if err != nil || len(records) == 0 {
 			return absent, err
 		}
-		if err := verify(records); errors.Is(err, storage.ErrUnprovenRequest) {
+		if err := verify(records); errors.Is(err, storage.ErrUnprovenRequest) && ctx.Err() != nil {
+			return complete, nil // The caller has abandoned the fetch, which must not lower the peer's rank.
+		} else if errors.Is(err, storage.ErrUnprovenRequest) {
 			return absent, nil
 		} else if err != nil {
 			return absent, err
@@ -54,6 +60,9 @@ func (s *Service) FetchRecords(ctx context.Context, requested storage.RecordRang
 		}
 		return complete, nil
 	})
+	if verified == nil && err == nil {
+		return nil, ctx.Err()
+	}
 	return verified, err
 }
 

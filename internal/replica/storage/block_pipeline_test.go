@@ -1,0 +1,102 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/assert"
+)
+
+// openStoreWithoutBlocks returns a store with the last snapshot of source, whose backfill has not started.
+func openStoreWithoutBlocks(t *testing.T, source *Store, peers Peers, sizes limits) *Store {
+	directory := t.TempDir()
+	copyTestSnapshot(t, source, source.GetHeight(), directory)
+	store := assert.RequireValue(openWithLimits(t.Context(), directory, Options{Owner: testOwner, Peers: peers, Logger: slog.New(slog.DiscardHandler)}, sizes))
+	t.Cleanup(func() { _ = store.Close() })
+	return store
+}
+
+// reorderingPeers answers the third request only once the fourth has arrived. Each true
+// response follows one with the blocks of forger, which are consistent with each other.
+type reorderingPeers struct {
+	*testPeers
+	forger        *Store
+	requestCount  atomic.Int64
+	fourthArrived chan struct{}
+	mutex         sync.Mutex
+	// forgeryErrors has the verdict on each false response.
+	forgeryErrors []error
+}
+
+func (p *reorderingPeers) FetchRecords(ctx context.Context, requested RecordRange, verify func([][]byte) error) ([][]byte, error) {
+	switch p.requestCount.Add(1) {
+	case 3:
+		select {
+		case <-p.fourthArrived:
+		case <-ctx.Done():
+		}
+	case 4:
+		close(p.fourthArrived)
+	}
+	if err := verify(p.forger.ExportRecords(requested, 2*blockRequestBytes)); ctx.Err() == nil {
+		p.mutex.Lock()
+		p.forgeryErrors = append(p.forgeryErrors, err)
+		p.mutex.Unlock()
+	}
+	records := p.source.ExportRecords(requested, 2*blockRequestBytes)
+	return records, verify(records)
+}
+
+func TestBlocksAreRequestedAheadAndForgersAreBlamed(t *testing.T) {
+	t.Parallel()
+	const height = 500
+	chain := newTestChain(41, height)
+	source, forger := openTestStore(t, chain.buildStore(t, height)), openTestStore(t, newTestChain(42, height).buildStore(t, height))
+	peers := &reorderingPeers{testPeers: newTestPeers(t, source), forger: forger, fourthArrived: make(chan struct{})}
+	store := openStoreWithoutBlocks(t, source, peers, testLimits)
+	assert.RequireNoError(t, store.backfillBlocks())
+	for _, expected := range chain.blocks[1:] {
+		if actual := assert.RequireValue(store.ReadHeader(expected.block.Block.Height)); actual.Block.ComputeDigest() != expected.block.Block.ComputeDigest() {
+			t.Fatalf("block %d is not of the chain", actual.Block.Height)
+		}
+	}
+	if len(peers.forgeryErrors) < 4 {
+		t.Fatalf("%d false responses were checked, expected at least 4", len(peers.forgeryErrors))
+	}
+	for _, err := range peers.forgeryErrors {
+		if err == nil || errors.Is(err, ErrUnprovenRequest) {
+			t.Errorf("a false response has the verdict %v, expected blame", err)
+		}
+	}
+}
+
+func TestFetchedBlocksKeepOneCertificateInEachInterval(t *testing.T) {
+	t.Parallel()
+	const height, interval = 40, 8
+	source, sizes := openTestStore(t, newTestChain(43, height).buildStore(t, height)), testLimits
+	sizes.certificateInterval = interval
+	store := openStoreWithoutBlocks(t, source, exportingPeers{source: source}, sizes)
+	store.peers = acceptingPeers{store.peers}
+	assert.RequireNoError(t, store.backfillBlocks())
+	var certifiedHeights []uint64
+	for next := uint64(height - 1); next > 0; next-- {
+		if assert.RequireValue(store.ReadHeader(next)).Certificate != nil {
+			certifiedHeights = append(certifiedHeights, next)
+		}
+	}
+	// The first interval begins with block 40. The chain has no certificate at the multiples of 3.
+	if expected := []uint64{32, 23, 14, 5}; !slices.Equal(certifiedHeights, expected) {
+		t.Errorf("the blocks %v have certificates, expected %v", certifiedHeights, expected)
+	}
+}
+
+// acceptingPeers accepts each certificate.
+type acceptingPeers struct{ Peers }
+
+func (acceptingPeers) VerifyFinalization(*protocol.Block, []byte) error { return nil }
