@@ -11,6 +11,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/purlane/custody/internal/crypto/curve"
+	"github.com/purlane/custody/internal/tlog/treehash"
 )
 
 // Limits of one envelope.
@@ -29,7 +30,7 @@ const (
 	envelopeVersion = 1
 	// seededEnvelopeVersion is for KindRequests only.
 	seededEnvelopeVersion = 2
-	// privateEnvelopeVersion differs from it only in its frame, which also packs private payouts.
+	// privateEnvelopeVersion differs from it in its frame, which also packs private payouts, and in its content hash.
 	privateEnvelopeVersion = 3
 	// approvedEnvelopeVersion has that frame too, and adds approvals.
 	approvedEnvelopeVersion = 4
@@ -102,6 +103,8 @@ type Envelope struct {
 	// SubmitterID and Requests are set only if Kind.HasSubmitter.
 	SubmitterID string
 	Requests    []Request
+	// commitments is nil unless the content hash covers them.
+	commitments [][sha256.Size]byte
 	// Approvals is the section that package approval reads. Nothing here checks its content.
 	Approvals []byte
 
@@ -164,8 +167,50 @@ func (e *Envelope) computeDigests() {
 	if e.Kind.HasSubmitter() {
 		content, e.signature = content[:len(content)-ed25519.SignatureSize], content[len(content)-ed25519.SignatureSize:]
 	}
-	e.contentHash = sha256.Sum256(content)
+	e.contentHash, e.commitments = hashContent(content, e.Requests)
 	e.Digest = sha256.Sum256(append(e.contentHash[:], e.signature...))
+}
+
+// hashContent returns the hash that a submitter signs. From privateEnvelopeVersion on, each opening in content is replaced
+// by its commitment first. Every reader needs those too, and can compute them in parallel, which it cannot for one long input.
+// Only the offset and the length of each opening must be set in requests.
+func hashContent(content []byte, requests []Request) (contentHash [sha256.Size]byte, commitments [][sha256.Size]byte) {
+	if content[0] < privateEnvelopeVersion {
+		return sha256.Sum256(content), nil
+	}
+	commitments = treehash.ComputeCommitments(len(requests), func(position int) (salt, message []byte) {
+		return nil, content[requests[position].OpeningOffset:][:len(requests[position].Opening)]
+	})
+	const flushSize = 4 << 10
+	hash, buffer, offset := sha256.New(), make([]byte, 0, min(len(content), 2*flushSize)), 0
+	for position := range requests {
+		request := &requests[position]
+		buffer = append(append(buffer, content[offset:request.OpeningOffset]...), commitments[position][:]...)
+		offset = request.OpeningOffset + len(request.Opening)
+		if len(buffer) >= flushSize {
+			hash.Write(buffer)
+			buffer = buffer[:0]
+		}
+	}
+	hash.Write(buffer)
+	hash.Write(content[offset:])
+	return [sha256.Size]byte(hash.Sum(buffer[:0])), commitments
+}
+
+// ListCommitments returns the SHA-256 of each request's Opening. The caller must not modify them.
+func (e *Envelope) ListCommitments() [][sha256.Size]byte {
+	if e.commitments != nil {
+		return e.commitments
+	}
+	return treehash.ComputeCommitments(len(e.Requests), func(position int) (salt, message []byte) { return nil, e.Requests[position].Opening })
+}
+
+// GetCommitment is one element of ListCommitments.
+func (e *Envelope) GetCommitment(position int) [sha256.Size]byte {
+	if e.commitments != nil {
+		return e.commitments[position]
+	}
+	return sha256.Sum256(e.Requests[position].Opening)
 }
 
 var errNoRequest = errors.New("envelope has no request")

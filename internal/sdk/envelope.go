@@ -10,7 +10,6 @@ import (
 	"github.com/purlane/custody/internal/approval"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/tlog/epochs"
-	"github.com/purlane/custody/receipt"
 )
 
 // An envelope is the requests that the parties order together. It has one outcome however often
@@ -103,10 +102,14 @@ func (e *Engine) removeAbandoned(items []item) []item {
 
 func (e *Engine) encodeEnvelope(kind protocol.EnvelopeKind, items []item, approvals *approval.SectionBuilder) *protocol.Envelope {
 	builder := protocol.NewEnvelopeBuilderOfKind(kind, e.config.SubmitterID)
-	isPrivate := func(candidate item) bool { return receipt.IsPrivate(candidate.Message) }
-	if kind == protocol.KindRequests && slices.ContainsFunc(items, isPrivate) && e.readiness.hasActiveRules(protocol.BlockVersion5) {
+	if kind == protocol.KindRequests && e.readiness.hasActiveRules(protocol.BlockVersion5) {
 		builder.PackPrivatePayouts()
 	}
+	byteCount := 0
+	for i := range items {
+		byteCount += len(items[i].RequestID) + len(items[i].KeyID) + len(items[i].Message)
+	}
+	builder.Grow(len(items), byteCount)
 	for i := range items {
 		if request := &items[i].Request; !builder.AddRequest(request.RequestID, request.KeyID, request.Message) {
 			panic(fmt.Sprintf("sdk: request %d of %d exceeds an envelope limit", i, len(items)))

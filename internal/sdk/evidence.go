@@ -62,7 +62,15 @@ func (s *submission) matchPayout(v *evidence, i int) bool {
 	request := &s.items[v.positions[i]].Request
 	entry, err := receipt.ParseRequestEntry(v.Entries[i])
 	return err == nil && string(entry.RequestID) == request.RequestID && string(entry.KeyID) == request.KeyID &&
-		entry.PublicKey == s.keys[v.positions[i]].PublicKey && entry.Commitment == receipt.ComputeCommitment(v.GetSalt(i), request.Message)
+		entry.PublicKey == s.keys[v.positions[i]].PublicKey && entry.Commitment == s.computeCommitment(int(v.positions[i]), v.GetSalt(i))
+}
+
+// computeCommitment returns that of the message at position. Unless the request is a retry, salt is the envelope's.
+func (s *submission) computeCommitment(position int, salt []byte) [32]byte {
+	if opening := s.encoded.Requests[position].Opening; len(opening) > 0 && string(opening[:protocol.SaltSize]) == string(salt) {
+		return s.encoded.GetCommitment(position)
+	}
+	return receipt.ComputeCommitment(salt, s.items[position].Message)
 }
 
 func (s *submission) verifyEvidence(positions []uint32, result *wire.JobResult, matchEntry func(*evidence, int) bool) (*evidence, error) {

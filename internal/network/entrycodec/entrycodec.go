@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/purlane/custody/internal/crypto/sha2"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
@@ -71,13 +70,6 @@ func DecodeEntries(encoded *wire.ResultEntries, envelope *protocol.Envelope, pos
 	}
 	whole, timestampDeltas := EntryList{Entries: encoded.GetEntries(), Salts: encoded.GetSalts()}, encoded.GetTimestampDeltas()
 	buffer, submitterID := make([]byte, 0, len(timestampDeltas)*typicalEntrySize), []byte(envelope.SubmitterID)
-	commitments := make([][32]byte, len(positions))
-	sha2.Sum256All(commitments, func(input []byte, i int) []byte {
-		if encoded.PreviousDistances[i] == 0 {
-			return input
-		}
-		return append(input, envelope.Requests[positions[i]].Opening...)
-	})
 	var index, timestampMS uint64
 	wholeCount := 0
 	for i, position := range positions {
@@ -94,7 +86,7 @@ func DecodeEntries(encoded *wire.ResultEntries, envelope *protocol.Envelope, pos
 			TimestampMS:   timestampMS,
 			PreviousIndex: index - encoded.PreviousDistances[i],
 			PublicKey:     publicKeys[i],
-			Commitment:    commitments[i],
+			Commitment:    envelope.GetCommitment(int(position)),
 			KeyID:         request.KeyID,
 			RequestID:     request.ID,
 			SubmitterID:   submitterID,

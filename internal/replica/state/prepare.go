@@ -12,7 +12,6 @@ import (
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/governance/keytable"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/tlog/treehash"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -136,7 +135,7 @@ func (m *Machine) prepareBatch(envelope *protocol.Envelope, prober Prober) *requ
 		return &requestBatch{derivedKeys: m.deriveMissingKeys(requests, nil)}
 	}
 	batch := &requestBatch{
-		commitments: treehash.ComputeCommitments(len(requests), func(position int) (salt, message []byte) { return nil, requests[position].Opening }),
+		commitments: envelope.ListCommitments(),
 		messages:    make([]checkedMessage, len(requests)),
 		keyNumbers:  m.table.FindAll(len(requests), func(position int) []byte { return requests[position].KeyID }),
 	}
