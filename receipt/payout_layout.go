@@ -2,6 +2,7 @@ package receipt
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -58,6 +59,8 @@ type layoutMember struct {
 	name string
 	// prefix is the text before the value: the quoted name, a colon and a quote.
 	prefix string
+	// head and tail are the first and the last 8 bytes of a comma and prefix.
+	head, tail uint64
 	// index is that in memberNames.
 	index      int
 	isOptional bool
@@ -86,9 +89,20 @@ var (
 func newLayout(subject, requiredNames, optionalNames string) memberLayout {
 	layout, required := memberLayout{subject: subject}, strings.Fields(requiredNames)
 	for _, name := range slices.Compact(slices.Sorted(strings.FieldsSeq(requiredNames + " " + optionalNames))) {
-		layout.members = append(layout.members, layoutMember{name, `"` + name + `":"`, slices.Index(memberNames[:], name), !slices.Contains(required, name)})
+		text := []byte(`,"` + name + `":"`)
+		head, tail := binary.LittleEndian.Uint64(text), binary.LittleEndian.Uint64(text[len(text)-8:])
+		layout.members = append(layout.members, layoutMember{name, string(text[1:]), head, tail, slices.Index(memberNames[:], name), !slices.Contains(required, name)})
 	}
 	return layout
+}
+
+// isPrefixOf reports whether text starts with delimiter and m.prefix. Two words cover most prefixes.
+func (m *layoutMember) isPrefixOf(text []byte, delimiter byte) bool {
+	size := 1 + len(m.prefix)
+	if len(text) < size || binary.LittleEndian.Uint64(text)^m.head != uint64(delimiter^',') {
+		return false
+	}
+	return size <= 8 || binary.LittleEndian.Uint64(text[size-8:]) == m.tail && (size <= 16 || string(text[1:size]) == m.prefix)
 }
 
 // encodeMembers does not check the values.
@@ -96,7 +110,8 @@ func (p *Payout) encodeMembers(layout *memberLayout, payoutType string) []byte {
 	fields, amount, currency := p.listFields(), p.Amount.FormatDecimal(), p.Amount.Currency.String()
 	fields[memberAmount], fields[memberCurrency], fields[memberType] = &amount, &currency, &payoutType
 	object := append(make([]byte, 0, 320), '{')
-	for _, member := range layout.members {
+	for i := range layout.members {
+		member := &layout.members[i]
 		if value := *fields[member.index]; value != "" || !member.isOptional {
 			object = append(appendEscaped(append(object, member.prefix...), value), `",`...)
 		}
@@ -114,7 +129,7 @@ func (m *payoutMembers) cutMembers(object []byte, layout *memberLayout) error {
 	for i := range layout.members {
 		member := &layout.members[i]
 		name, valueOffset := member.name, 1+len(member.prefix)
-		if len(rest) < valueOffset || rest[0] != delimiter || string(rest[1:valueOffset]) != member.prefix {
+		if !member.isPrefixOf(rest, delimiter) {
 			if member.isOptional {
 				continue
 			}

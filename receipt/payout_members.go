@@ -34,6 +34,9 @@ func cutCanonicalText(input []byte) (text, rest []byte, err error) {
 			return nil, nil, errStartsWithWhiteSpace
 		}
 		character = rune(input[offset-1])
+		if offset < len(input) && input[offset] == '"' && character != ' ' {
+			return input[:offset], input[offset+1:], nil
+		}
 	}
 	for size := 0; offset < len(input); offset += size {
 		next := input[offset]

@@ -106,8 +106,10 @@ func streamResults(w http.ResponseWriter, count int, appendResult func(output []
 	defer responseBuffers.Put(buffer)
 	w.Header().Set("Content-Type", "application/json")
 	output := append((*buffer)[:0], `{"results":[`...)
+	isWhole := true
 	for position := range count {
 		if len(output) >= flushSize {
+			isWhole = false
 			if _, err := w.Write(output); err != nil {
 				return
 			}
@@ -119,5 +121,9 @@ func streamResults(w http.ResponseWriter, count int, appendResult func(output []
 		output = appendResult(output, position)
 	}
 	*buffer = append(output, "]}\n"...)
+	if isWhole {
+		// A chunked body would need another system call for its end.
+		w.Header().Set("Content-Length", strconv.Itoa(len(*buffer)))
+	}
 	_, _ = w.Write(*buffer)
 }

@@ -9,6 +9,9 @@ import (
 // RemoveInvisible keeps a joiner or a variation selector only where it shapes
 // the preceding character, as in Persian, Indic scripts and emoji.
 func RemoveInvisible(text string) string {
+	if isASCII(text) {
+		return text
+	}
 	var previous rune
 	return strings.Map(func(r rune) rune {
 		switch {

@@ -2,6 +2,7 @@ package scheme
 
 import (
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -15,10 +16,12 @@ func Normalize(payout *receipt.Payout) {
 	details, isSEPA := payout.ListDetails(), strings.EqualFold(strings.TrimSpace(payout.Scheme), SEPA)
 	for _, texts := range [][]*string{details[:], {&payout.Beneficiary, &payout.Reference, &payout.Account, &payout.ExecutingBank}} {
 		for _, text := range texts {
-			if *text != "" {
-				*text = norm.NFC.String(strings.TrimSpace(*text))
+			*text = strings.TrimSpace(*text)
+			if isASCII(*text) {
+				continue
 			}
-			if *text != "" && isSEPA {
+			*text = norm.NFC.String(*text)
+			if isSEPA {
 				*text = strings.Map(simplifyPunctuation, *text)
 			}
 		}
@@ -57,4 +60,12 @@ func NormalizeAccount(text string) string {
 		return iban
 	}
 	return text
+}
+
+func isASCII(text string) bool {
+	var union byte
+	for i := range len(text) {
+		union |= text[i]
+	}
+	return union < utf8.RuneSelf
 }

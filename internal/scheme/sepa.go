@@ -37,8 +37,11 @@ func isBasicCharacter(character rune) bool {
 
 // isSEPACharacter admits the letters of the area's languages, which a bank converts to the basic set where it must.
 func isSEPACharacter(character rune) bool {
+	if isBasicCharacter(character) {
+		return true
+	}
 	isInAlphabet := 0xc0 <= character && character <= 0x17f || 0x218 <= character && character <= 0x21b || 0x386 <= character && character <= 0x3ce || 0x400 <= character && character <= 0x45f
-	return isBasicCharacter(character) || isInAlphabet && unicode.IsLetter(character) || strings.ContainsRune(convertedSymbols, character)
+	return isInAlphabet && unicode.IsLetter(character) || strings.ContainsRune(convertedSymbols, character)
 }
 
 func (c *checker) checkSEPA() {

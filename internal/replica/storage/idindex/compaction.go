@@ -22,7 +22,7 @@ func (x *Index) flushMemtables() {
 		}
 		table := x.frozen[0]
 		x.mutex.Unlock()
-		created, err := x.writeRun(runInfo{PairCount: uint64(table.count), Begin: table.begin, End: table.end}, sortPairs(table.listPairs()), skipThrottling)
+		created, err := x.writeRun(runInfo{PairCount: uint64(table.count), Begin: table.begin, End: table.end}, new(sortedPairs(table.listPairs())), skipThrottling)
 		if err == nil {
 			err = x.installRuns([]*run{created}, nil)
 		}

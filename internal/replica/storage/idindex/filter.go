@@ -170,12 +170,15 @@ func (x *Index) readFilter(source *run) (*filter, error) {
 	defer reader.Close()
 	loaded := &filter{shards: make([]shard, source.countShards())}
 	parityByteCount := int(reader.size)/parityBlockSize + len(loaded.shards)
-	loaded.memory, err = unix.Mmap(-1, 0, int(reader.size)+parityByteCount, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	paddedSize := int(reader.size) + parityBlockSize*len(loaded.shards)
+	loaded.memory, err = unix.Mmap(-1, 0, paddedSize+parityByteCount, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
 		return nil, fmt.Errorf("allocate %d bytes for %s: %w", reader.size, reader.file.Name(), err)
 	}
-	unused, unusedParity := loaded.memory[:reader.size], loaded.memory[reader.size:]
+	unused, unusedParity := loaded.memory[:paddedSize], loaded.memory[paddedSize:]
 	for number := range loaded.shards {
+		// The padding makes each block of fingerprints one cache line.
+		unused = unused[min(len(unused), (len(unused)-paddedSize-shardHeaderSize)&(parityBlockSize-1)):]
 		var size uint64
 		loaded.shards[number], size, err = reader.readShard(unused)
 		if err := errors.Join(err, x.ctx.Err()); err != nil {

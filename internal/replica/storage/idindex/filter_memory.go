@@ -45,6 +45,18 @@ func (r *run) canContain(fingerprint uint64) bool {
 	return isContained || !isIntact
 }
 
+// prefetchFilter loads what canContain needs for fingerprints. The caller holds filterMutex.
+//
+//go:noinline
+func (r *run) prefetchFilter(fingerprints []uint64) (sum byte) {
+	for _, fingerprint := range fingerprints {
+		if r.filter != nil && r.Partition.containsFingerprint(fingerprint) {
+			sum ^= r.filter.shards[r.getShard(fingerprint)].prefetchKey(fingerprint)
+		}
+	}
+	return sum
+}
+
 func (r *run) queryFilter(fingerprint uint64) (isContained, isIntact bool) {
 	if r.filter == nil {
 		return true, true

@@ -52,12 +52,19 @@ func (m *memtable) appendCandidates(candidates []Candidate, fingerprints []uint6
 	return candidates
 }
 
+// listPairs returns the pairs in order of fingerprint. The slots have that order except within
+// a cluster of collisions, so an insertion sort takes linear time.
 func (m *memtable) listPairs() []Pair {
 	pairs := make([]Pair, 0, m.count)
 	for _, slot := range m.slots {
-		if slot.Index != 0 {
-			pairs = append(pairs, Pair{Fingerprint: slot.Fingerprint, Index: slot.Index - 1})
+		if slot.Index == 0 {
+			continue
 		}
+		position := len(pairs)
+		for pairs = pairs[:position+1]; position > 0 && pairs[position-1].Fingerprint > slot.Fingerprint; position-- {
+			pairs[position] = pairs[position-1]
+		}
+		pairs[position] = Pair{Fingerprint: slot.Fingerprint, Index: slot.Index - 1}
 	}
 	return pairs
 }

@@ -15,6 +15,9 @@ import (
 // A goroutine for each blocking read took four times the CPU time; see journal/cold-index-reads.md.
 const prefetchCount = 256
 
+// filterPrefetchCount is the number of fingerprints whose part of a filter is loaded into the cache together.
+const filterPrefetchCount = 64
+
 // SearchRuns searches the pairs that are on disk, and returns their end.
 func (x *Index) SearchRuns(fingerprints []uint64) ([]Candidate, uint64, error) {
 	return x.searchPairs(fingerprints, 0, false)
@@ -67,6 +70,9 @@ func listLookups(runs []*run, fingerprints []uint64) (lookups []lookup) {
 		firstOfRun := len(lookups)
 		source.filterMutex.RLock()
 		for position, fingerprint := range fingerprints {
+			if position%filterPrefetchCount == 0 {
+				source.prefetchFilter(fingerprints[position:min(position+filterPrefetchCount, len(fingerprints))])
+			}
 			if source.canContain(fingerprint) {
 				lookups = append(lookups, lookup{source, fingerprint, position})
 			}

@@ -43,9 +43,9 @@ func (s *shard) setParity(buffer []byte) (unused []byte) {
 	return buffer[len(s.parity):]
 }
 
-// queryKey is xorfilter.BinaryFuse.Contains, which does not expose the positions that
-// it reads. isContained is meaningless unless isIntact.
-func (s *shard) queryKey(key uint64) (isContained, isIntact bool) {
+// locateKey returns the positions of the fingerprints whose XOR is expected if the shard contains key. The
+// method Contains of xorfilter.BinaryFuse does not expose them.
+func (s *shard) locateKey(key uint64) (first, second, third uint64, expected byte) {
 	// The hash is the finalizer of MurmurHash3.
 	hash := key + s.Seed
 	for _, factor := range [...]uint64{0xff51afd7ed558ccd, 0xc4ceb9fe1a85ec53} {
@@ -53,9 +53,21 @@ func (s *shard) queryKey(key uint64) (isContained, isIntact bool) {
 	}
 	hash ^= hash >> 33
 	length := uint64(s.SegmentLength)
-	first, _ := bits.Mul64(hash, uint64(s.SegmentCount)*length)
-	residue, isIntact := byte(hash^hash>>32), true
-	for _, position := range [...]uint64{first, (first + length) ^ (hash>>18)&(length-1), (first + 2*length) ^ hash&(length-1)} {
+	first, _ = bits.Mul64(hash, uint64(s.SegmentCount)*length)
+	return first, (first + length) ^ (hash>>18)&(length-1), (first + 2*length) ^ hash&(length-1), byte(hash ^ hash>>32)
+}
+
+// prefetchKey reads what queryKey will. In a loop of their own, the cache misses of many keys overlap.
+func (s *shard) prefetchKey(key uint64) byte {
+	first, second, third, _ := s.locateKey(key)
+	return s.fingerprints[first] ^ s.fingerprints[second] ^ s.fingerprints[third] ^ s.parity[second/parityBlockSize]
+}
+
+// queryKey reports whether the shard may contain key. isContained is meaningless unless isIntact.
+func (s *shard) queryKey(key uint64) (isContained, isIntact bool) {
+	first, second, third, residue := s.locateKey(key)
+	isIntact = true
+	for _, position := range [...]uint64{first, second, third} {
 		residue ^= s.fingerprints[position]
 		block := s.fingerprints[position/parityBlockSize*parityBlockSize:]
 		isIntact = isIntact && computeParity(block[:min(len(block), parityBlockSize)]) == s.parity[position/parityBlockSize]
