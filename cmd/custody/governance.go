@@ -101,7 +101,7 @@ func (c *inspectCommand) Run(ctx context.Context) error {
 	}
 	fmt.Print(proposal.Describe(membership))
 	// Either the public log or the replicas suffice to count the approvals.
-	ledger, ledgerErr := c.fetchPreviewLedger(ctx)
+	ledger, ledgerErr := c.fetchPreviewLedger(ctx, proposal)
 	latest := membership
 	if ledger != nil {
 		if logged := ledger.GetMembership(); logged.ClusterID() == latest.ClusterID() && logged.Epoch > latest.Epoch {

@@ -26,11 +26,16 @@ type publicLedger struct {
 }
 
 func fetchPublicLedger(ctx context.Context, policyPath string) (*publicLedger, error) {
+	return fetchLedgerForProposal(ctx, policyPath, protocol.Digest{})
+}
+
+// fetchLedgerForProposal returns a ledger that knows whether the proposal with digest was applied.
+func fetchLedgerForProposal(ctx context.Context, policyPath string, digest protocol.Digest) (*publicLedger, error) {
 	log, err := createLogClient(ctx, policyPath)
 	if err != nil {
 		return nil, err
 	}
-	ledger, checkpoint, err := submit.ReadLedger(ctx, log)
+	ledger, checkpoint, err := submit.ReadLedger(ctx, log, digest)
 	if err != nil {
 		return nil, err
 	}
@@ -112,9 +117,9 @@ type previewFlags struct {
 }
 
 // fetchPreviewLedger returns nil without a policy.
-func (f *previewFlags) fetchPreviewLedger(ctx context.Context) (ledger *publicLedger, err error) {
+func (f *previewFlags) fetchPreviewLedger(ctx context.Context, proposal *governance.Proposal) (ledger *publicLedger, err error) {
 	if f.Policy != "" {
-		ledger, err = fetchPublicLedger(ctx, f.Policy)
+		ledger, err = fetchLedgerForProposal(ctx, f.Policy, proposal.Digest)
 	}
 	return ledger, err
 }

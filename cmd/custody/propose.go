@@ -96,7 +96,7 @@ func (c *proposeCommand) writeFile(ctx context.Context, membership *protocol.Mem
 	if err != nil {
 		return err
 	}
-	ledger, err := c.fetchPreviewLedger(ctx)
+	ledger, err := c.fetchPreviewLedger(ctx, proposal)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"slices"
 )
 
 // PublicState is what readers would otherwise compute from every proposal. Its size depends on
@@ -45,22 +46,36 @@ func (p Permissions) BuildState() *PublicState {
 	return &PublicState{p.ledger.GetRulesVersion(), p.ledger.BuildListing(), p.ledger.ListSecrets()}
 }
 
-// Statement is one party's PublicState. It results from all entries below some size, and may result
-// from later ones too. It is the JSON of GET /proposals/<size>?view=state.
+// A StateView is the value of the parameter view in GET /proposals/<size>. It names the type of a Statement's State.
+type StateView string
+
+// The views whose answer is a Statement.
+const (
+	PublicStateView StateView = "state"
+	LedgerStateView StateView = "ledger"
+)
+
+// Statement is one party's PublicState or LedgerState. It results from all entries below some size, and may result
+// from later ones too.
 type Statement struct {
 	State json.RawMessage `json:"state"`
 	// Signature is made with the party's cosigner key.
 	Signature []byte `json:"signature"`
 }
 
-// SignState returns the signature of a Statement for the tree of the given size, given the SHA-256 of its State.
+// HashState covers the view, so that no proxy can answer a request for one view with the Statement of another.
+func HashState(view StateView, state []byte) [sha256.Size]byte {
+	return sha256.Sum256(slices.Concat([]byte(view+"\n"), state))
+}
+
+// SignState returns the signature of a Statement for the tree of the given size, given the result of HashState.
 func SignState(cosignerKey ed25519.PrivateKey, origin string, size uint64, stateHash [sha256.Size]byte) []byte {
 	return ed25519.Sign(cosignerKey, buildStateInput(origin, size, stateHash))
 }
 
-// IsSignedBy reports whether the holder of cosignerKey signed the statement for this tree size.
-func (s *Statement) IsSignedBy(cosignerKey ed25519.PublicKey, origin string, size uint64) bool {
-	return ed25519.Verify(cosignerKey, buildStateInput(origin, size, sha256.Sum256(s.State)), s.Signature)
+// IsSignedBy reports whether the holder of cosignerKey signed the statement for this tree size and view.
+func (s *Statement) IsSignedBy(cosignerKey ed25519.PublicKey, origin string, size uint64, view StateView) bool {
+	return ed25519.Verify(cosignerKey, buildStateInput(origin, size, HashState(view, s.State)), s.Signature)
 }
 
 // buildStateInput differs from the other inputs of the cosigner key in its first line.

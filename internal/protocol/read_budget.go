@@ -18,7 +18,7 @@ func GetReadBudget(path string) ReadBudget {
 	switch {
 	case strings.HasPrefix(path, "/tile/"), strings.HasPrefix(path, "/derived-keys/"):
 		return TileBudget
-	case strings.HasPrefix(path, "/chain/"), strings.HasPrefix(path, "/chain-starts/"):
+	case strings.HasPrefix(path, "/chain/"), strings.HasPrefix(path, "/chain-starts/"), strings.HasPrefix(path, "/entries/"), strings.HasPrefix(path, "/derived-heads/"):
 		return ChainBudget
 	}
 	return ProofBudget

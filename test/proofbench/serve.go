@@ -54,6 +54,7 @@ func (fixedSource) SignProposalList(uint64) cosign.ProposalList   { return cosig
 func (fixedSource) SignAbsence(uint64, string) cosign.Absence     { return cosign.Absence{} }
 func (fixedSource) SignSummary(uint64) governance.Summary         { return governance.Summary{} }
 func (fixedSource) ListKeys(string, int, int) []logserver.Key     { return nil }
+func (fixedSource) IsProposalApplied(protocol.Digest) bool        { return false }
 func (fixedSource) SignState(uint64, [32]byte) []byte             { return nil }
 
 func (fixedSource) FindNamespace(string) (logserver.Namespace, bool) {

@@ -13,14 +13,14 @@ import (
 )
 
 // ReadLedger returns the latest checkpoint of log, and the governance state that a
-// proposal would meet after it.
-func ReadLedger(ctx context.Context, log *logclient.Client) (*governance.Ledger, receipt.Checkpoint, error) {
+// proposal would meet after it. proposalDigest is that proposal's, or zero for a new one.
+func ReadLedger(ctx context.Context, log *logclient.Client, proposalDigest protocol.Digest) (*governance.Ledger, receipt.Checkpoint, error) {
 	target, err := audit.SelectTarget(ctx, log, nil)
 	if err != nil {
 		return nil, receipt.Checkpoint{}, err
 	}
 	checkpoint := target.Checkpoint.Checkpoint
-	ledger, err := log.FetchLedger(ctx, checkpoint)
+	ledger, err := log.FetchLedger(ctx, checkpoint, proposalDigest)
 	if err != nil {
 		return nil, checkpoint, fmt.Errorf("read the proposals of the log: %w", err)
 	}
@@ -50,6 +50,6 @@ func FetchLedger(ctx context.Context, known *protocol.Membership) (*governance.L
 		return nil, err
 	}
 	defer log.Close()
-	ledger, _, err := ReadLedger(ctx, log)
+	ledger, _, err := ReadLedger(ctx, log, protocol.Digest{})
 	return ledger, err
 }

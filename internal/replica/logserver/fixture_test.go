@@ -89,6 +89,8 @@ func (*testSource) GetPermissions() governance.Permissions {
 	return governance.NewLedger(new(protocol.Membership)).GetPermissions()
 }
 
+func (*testSource) IsProposalApplied(protocol.Digest) bool { return false }
+
 func (*testSource) SignState(uint64, [32]byte) []byte { return nil }
 
 func (s *testSource) ListKeys(_ string, offset, limit int) []Key {

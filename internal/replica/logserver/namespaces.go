@@ -4,6 +4,7 @@ import (
 	"math"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/purlane/custody/internal/protocol"
 )
@@ -39,19 +40,55 @@ func (v *view) serveNamespaceLookup(_ *http.Request, prefix string) (response, e
 	return newJSONResponse(namespaceLookup{root, namespace})
 }
 
-// serveDerivedKeys answers /derived-keys/<size>/<prefix>?offset=. It omits the public keys, which a reader derives.
-func (v *view) serveDerivedKeys(request *http.Request, argument string) (response, error) {
+// parseKeyPage parses the <size>/<prefix>?offset= of a page of a namespace's keys.
+func (v *view) parseKeyPage(request *http.Request, argument string) (size uint64, prefix string, offset int, err error) {
 	sizeText, prefix, _ := strings.Cut(argument, "/")
-	size, err := v.parsePublishedSize(sizeText)
-	if err != nil {
-		return response{}, err
-	}
-	offset, err := parseQueryNumber(request.URL.Query(), "offset", 0, math.MaxInt32-maxKeysPerPage)
-	if err != nil {
-		return response{}, err
+	if size, err = v.parsePublishedSize(sizeText); err != nil {
+		return 0, "", 0, err
 	}
 	if err := protocol.ValidateKeyName(prefix + protocol.NamespaceSuffix); err != nil {
-		return response{}, newStatusError(http.StatusBadRequest, "%v", err)
+		return 0, "", 0, newStatusError(http.StatusBadRequest, "%v", err)
+	}
+	offset, err = parseQueryNumber(request.URL.Query(), "offset", 0, math.MaxInt32-protocol.KeysPerHeadPage)
+	return size, prefix, offset, err
+}
+
+// serveDerivedHeads answers /derived-heads/<size>/<prefix>?offset=&from=. Its size depends only on the keys that were used.
+func (v *view) serveDerivedHeads(request *http.Request, argument string) (response, error) {
+	size, prefix, offset, err := v.parseKeyPage(request, argument)
+	if err != nil {
+		return response{}, err
+	}
+	firstIndex, err := parseNumber("from", request.URL.Query().Get("from"))
+	if err != nil {
+		return response{}, err
+	}
+	page, remainingHops := protocol.HeadPage{Heads: []protocol.KeyHead{}}, maxChainHops
+	defer func() { v.chainAdmission.chargeCost(time.Duration(page.KeyCount) * costPerListedKey) }()
+	// Each list holds the state's lock, so it is short. Only the last one has fewer active keys than maxKeysPerPage.
+	for listedCount := 0; listedCount == page.KeyCount && listedCount < protocol.KeysPerHeadPage; listedCount += maxKeysPerPage {
+		for _, key := range v.source.ListKeys(prefix, offset+listedCount, maxKeysPerPage) {
+			if key.ActivationIndex >= size {
+				break
+			}
+			page.KeyCount++
+			head, err := v.findHead(request.Context(), key, size, &remainingHops)
+			if err != nil {
+				return response{}, err
+			}
+			if head > key.ActivationIndex && head >= firstIndex {
+				page.Heads = append(page.Heads, protocol.KeyHead{KeyID: key.ID, Index: head})
+			}
+		}
+	}
+	return newJSONResponse(page)
+}
+
+// serveDerivedKeys answers /derived-keys/<size>/<prefix>?offset=. It omits the public keys, which a reader derives.
+func (v *view) serveDerivedKeys(request *http.Request, argument string) (response, error) {
+	size, prefix, offset, err := v.parseKeyPage(request, argument)
+	if err != nil {
+		return response{}, err
 	}
 	result := keyList{Keys: []listedKey{}}
 	for _, key := range v.source.ListKeys(prefix, offset, maxKeysPerPage) {

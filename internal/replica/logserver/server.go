@@ -67,6 +67,7 @@ type Source interface {
 	// GetPermissions returns those of the applied blocks, and SignState signs without a check.
 	GetPermissions() governance.Permissions
 	SignState(size uint64, stateHash [sha256.Size]byte) []byte
+	IsProposalApplied(digest protocol.Digest) bool
 	DescribeKeyAccess(id string) governance.KeyAccess
 	ListVoids() governance.Voids
 	// SignProposalList returns the list for a size that is at most the published one.
@@ -85,11 +86,12 @@ type Server struct {
 	// storeMutex is held for reading while a response is computed.
 	storeMutex sync.RWMutex
 
-	logger    *slog.Logger
-	bundles   *bundleCache
-	history   sizeHistory
-	state     stateCache
-	responses *prometheus.CounterVec
+	logger  *slog.Logger
+	bundles *bundleCache
+	history sizeHistory
+	// Both caches encode each revision of the permissions once.
+	publicState, compressedPermissions permissionsCache
+	responses                          *prometheus.CounterVec
 
 	// Tiles have their own budget, and yield to chains, so that audits cannot starve monitors.
 	proofAdmission, chainAdmission, bulkAdmission *admission

@@ -109,6 +109,10 @@ func (p *phase) FindNamespace(prefix string) (logserver.Namespace, bool) {
 
 func (p *phase) GetPermissions() governance.Permissions { return p.machine.GetPermissions() }
 
+func (p *phase) IsProposalApplied(digest protocol.Digest) bool {
+	return p.machine.IsProposalApplied(digest)
+}
+
 func (p *phase) SignState(size uint64, stateHash [sha256.Size]byte) []byte {
 	return governance.SignState(p.configuration.CosignerKey, p.configuration.Membership.Origin, size, stateHash)
 }

@@ -73,6 +73,13 @@ func (m *Machine) GetPermissions() governance.Permissions {
 	return m.ledger.GetPermissions()
 }
 
+// IsProposalApplied reports whether an applied block has the proposal with digest, and that took effect.
+func (m *Machine) IsProposalApplied(digest protocol.Digest) bool {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.ledger.IsApplied(digest)
+}
+
 // ListVoids returns the voids of the applied blocks.
 func (m *Machine) ListVoids() governance.Voids {
 	m.mutex.RLock()

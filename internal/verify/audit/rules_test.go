@@ -18,7 +18,7 @@ func TestReadersRequireTheApprovalsOfNewRules(t *testing.T) {
 		view := log.Publish()
 		cluster.Serve(protocol.AllParties, view)
 		_, auditErr = runAudit(t, cluster, stateDirectory)
-		_, ledgerErr = cluster.NewClient(logclient.Options{}).FetchLedger(t.Context(), view.Checkpoint)
+		_, ledgerErr = cluster.NewClient(logclient.Options{}).ReplayLedger(t.Context(), view.Checkpoint)
 		return auditErr, ledgerErr
 	}
 	requireErrors := func(expected string) {

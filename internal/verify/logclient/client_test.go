@@ -61,10 +61,10 @@ func TestTilesAreCheckedAgainstCheckpoint(t *testing.T) {
 		"forged tile and bundle": logtest.RoutePrefix("/tile/0/000", forged, logtest.RoutePrefix("/tile/entries/000", forged, view)),
 		"truncated bundle":       logtest.RewriteBodies(view, "/tile/entries/000", func(body []byte) []byte { return body[:len(body)-1] }),
 		"extended bundle":        logtest.RewriteBodies(view, "/tile/entries/000", func(body []byte) []byte { return append(body, 0, 0) }),
-		"oversized tile":         logtest.RewriteBodies(view, "/tile/0/000", func(body []byte) []byte { return bytes.Repeat(body, 100) }),
+		"oversized tile":         logtest.RewriteBodies(view, "/tile/1/000", func(body []byte) []byte { return bytes.Repeat(body, 100) }),
 		"HTML page":              logtest.NewStatusHandler(http.StatusOK),
 	}
-	for _, path := range []string{"/tile/2/000.p/1", "/tile/1/001.p/1", "/tile/1/000", "/tile/0/257.p/44", "/tile/0/001", "/tile/entries/001"} {
+	for _, path := range []string{"/tile/2/000.p/1", "/tile/1/001.p/1", "/tile/1/000", "/tile/0/257.p/44", "/tile/entries/001", "/tile/entries/257.p/44"} {
 		handlers["flipped bit in "+path] = logtest.RewriteBodies(view, path, logtest.FlipLastBit)
 	}
 	for name, handler := range handlers {

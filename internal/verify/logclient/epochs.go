@@ -244,13 +244,13 @@ func (c *Client) CheckEpoch(ctx context.Context, checkpoint receipt.Checkpoint, 
 
 // checkNoEpochEntry fails if an entry from firstIndex on starts an epoch.
 func (c *Client) checkNoEpochEntry(ctx context.Context, checkpoint receipt.Checkpoint, firstIndex uint64) error {
-	indexes, err := c.fetchAgreedProposalList(ctx, checkpoint.Size, requireSignature)
+	indexes, err := c.fetchAgreedProposalList(ctx, checkpoint.Size)
 	if err != nil {
 		return err
 	}
 	skippedCount, _ := slices.BinarySearch(indexes, firstIndex)
 	fetches, ctx := errgroup.WithContext(ctx)
-	fetches.SetLimit(proposalBatchSize)
+	fetches.SetLimit(concurrentRunCount)
 	for _, index := range indexes[skippedCount:] {
 		fetches.Go(func() error {
 			entry, err := c.fetchEntry(ctx, checkpoint, index)

@@ -1,13 +1,20 @@
 package logclient_test
 
 import (
+	"bytes"
+	"fmt"
 	"net/http"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
+	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
 )
 
 func TestTwoPartiesCannotHideProposal(t *testing.T) {
@@ -17,7 +24,7 @@ func TestTwoPartiesCannotHideProposal(t *testing.T) {
 	falsified.HidesProposals = true
 	cluster.Serve(protocol.AllParties, honest)
 	cluster.Serve(protocol.NewPartySet(1, 2), falsified)
-	ledger, err := cluster.NewClient(logclient.Options{}).FetchLedger(t.Context(), honest.Checkpoint)
+	ledger, err := cluster.NewClient(logclient.Options{}).ReplayLedger(t.Context(), honest.Checkpoint)
 	if err != nil || ledger.GetSubmitter(logtest.SubmitterID) == nil {
 		t.Fatalf("the ledger lacks submitter %s; the error is %v", logtest.SubmitterID, err)
 	}
@@ -27,8 +34,105 @@ func TestLedgerIsReadWhileAuditsUseUpTileBudget(t *testing.T) {
 	cluster := logtest.NewCluster(t)
 	view := cluster.NewLog().Publish()
 	cluster.Serve(protocol.AllParties, logtest.RoutePrefix("/tile/", logtest.NewStatusHandler(http.StatusTooManyRequests), view))
-	ledger, err := cluster.NewClient(logclient.Options{RateLimitTimeout: time.Millisecond}).FetchLedger(t.Context(), view.Checkpoint)
+	ledger, err := cluster.NewClient(logclient.Options{RateLimitTimeout: time.Millisecond}).ReplayLedger(t.Context(), view.Checkpoint)
 	if err != nil || ledger.GetSubmitter(logtest.SubmitterID) == nil {
 		t.Fatalf("the ledger lacks submitter %s; the error is %v", logtest.SubmitterID, err)
+	}
+}
+
+// serveAndCount returns the number of requests to all parties so far.
+func serveAndCount(cluster *logtest.Cluster, handler http.Handler) *atomic.Int64 {
+	requestCount := new(atomic.Int64)
+	cluster.Serve(protocol.AllParties, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		requestCount.Add(1)
+		handler.ServeHTTP(writer, request)
+	}))
+	return requestCount
+}
+
+func TestSignedLedgerEqualsTheReplayAndKnowsTheNamedProposal(t *testing.T) {
+	cluster := logtest.NewCluster(t)
+	log := cluster.NewLog()
+	log.AddEntries(cluster.ListNamespaceEntries(5)...)
+	freeze := cluster.ApproveProposal(governance.FreezeKeys([]string{"key-1", "merchant-1"}), governance.SetPrefix(logtest.SubmitterID, "a"))
+	log.AddEntries(freeze...)
+	digest := assert.RequireValue(governance.ParseProposal(freeze[0][receipt.EntryHeaderSize:])).Digest
+	view, hiding := log.Publish(), log.Publish()
+	hiding.HidesProposals = true
+	cluster.Serve(protocol.AllParties, view)
+	client := cluster.NewClient(logclient.Options{})
+	expected := assert.RequireValue(client.ReplayLedger(t.Context(), view.Checkpoint)).GetPermissions().Compress()
+	replaceQuery := func(query string) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Query().Has("view") {
+				request.URL.RawQuery = query
+			}
+			view.ServeHTTP(writer, request)
+		})
+	}
+	for name, test := range map[string]struct {
+		handler     http.Handler
+		lyingPair   protocol.PartySet
+		needsReplay bool
+	}{
+		"two parties lie":                     {view, protocol.NewPartySet(1, 2), false},
+		"the parties ignore the view":         {replaceQuery(""), 0, true},
+		"a proxy asks for another view":       {replaceQuery("view=state"), 0, true},
+		"a proxy asks about another proposal": {replaceQuery("view=ledger&proposal=" + protocol.Digest{1}.String()), 0, true},
+	} {
+		requestCount := serveAndCount(cluster, test.handler)
+		cluster.Serve(test.lyingPair, hiding)
+		ledger := assert.RequireValue(client.FetchLedger(t.Context(), view.Checkpoint, digest))
+		if !bytes.Equal(ledger.GetPermissions().Compress(), expected) || !ledger.IsApplied(digest) || (requestCount.Load() > protocol.PartyCount) != test.needsReplay {
+			t.Errorf("%s: %d requests gave a ledger with the listing %v, in which IsApplied is %t", name, requestCount.Load(), ledger.BuildListing(), ledger.IsApplied(digest))
+		}
+	}
+	cluster.Serve(protocol.AllParties, view)
+	if assert.RequireValue(client.FetchLedger(t.Context(), view.Checkpoint, protocol.Digest{1})).IsApplied(protocol.Digest{1}) {
+		t.Error("an unknown proposal is applied")
+	}
+	cluster.Serve(protocol.AllParties, replaceQuery("view=ledger&proposal="+digest.String()))
+	_, err := client.FetchSignedState(t.Context(), view.Size)
+	assert.CheckErrorText(t, err, "lacks the party's signature")
+}
+
+func TestProposalsAreReadInLists(t *testing.T) {
+	const proposalCount = 120
+	cluster := logtest.NewCluster(t)
+	log := cluster.NewLog()
+	firstIndex := log.GetSize()
+	var expected []uint64
+	for number := range proposalCount {
+		// A long proposal has several fragments, and a few of those fill a list.
+		keyIDs := []string{"key-1"}
+		for number%20 == 0 && len(keyIDs) < 2500 {
+			keyIDs = append(keyIDs, fmt.Sprintf("%059dk", len(keyIDs)))
+		}
+		log.AddEntries(cluster.ApproveProposal(governance.FreezeKeys(keyIDs))...)
+		expected = append(expected, log.GetSize()-1)
+		log.AddRequest("key-0", fmt.Sprint("id-", number))
+	}
+	view := log.Publish()
+	const maxListRequests = 60
+	for name, test := range map[string]struct {
+		handler, faultyPair http.Handler
+		maxRequestCount     int64
+	}{
+		"honest parties":            {view, view, maxListRequests},
+		"two parties alter lists":   {view, logtest.RewriteBodies(view, "/entries/", logtest.FlipLastBit), maxListRequests},
+		"two parties alter entries": {view, logtest.RewriteBodies(view, "/entries/", func(body []byte) []byte { body[20] ^= 1; return body }), maxListRequests},
+		"no party has the route":    {logtest.RoutePrefix("/entries/", http.NotFoundHandler(), view), http.NotFoundHandler(), 20 * proposalCount},
+	} {
+		requestCount := serveAndCount(cluster, test.handler)
+		cluster.Serve(protocol.NewPartySet(1, 2), logtest.RoutePrefix("/entries/", test.faultyPair, view))
+		var actual []uint64
+		// The timeout is so long that no request is hedged.
+		err := cluster.NewClient(logclient.Options{Timeout: time.Hour}).VisitProposals(t.Context(), view.Checkpoint, firstIndex, func(proposal *logclient.LoggedProposal) error {
+			actual = append(actual, proposal.Index)
+			return nil
+		})
+		if err != nil || !slices.Equal(actual, expected) || requestCount.Load() > test.maxRequestCount {
+			t.Errorf("%s: %d requests gave the proposals %v and error %v, expected %v", name, requestCount.Load(), actual, err, expected)
+		}
 	}
 }

@@ -91,7 +91,11 @@ func (c *Client) findProposedMoves(ctx context.Context, source *party, checkpoin
 		return 0, err
 	}
 	for _, index := range slices.Backward(list.Indexes) {
-		proposal, err := c.fetchProposal(ctx, checkpoint, index)
+		run, err := c.fetchRun(ctx, checkpoint, index, nil)
+		if err != nil {
+			return 0, err
+		}
+		proposal, err := parseLoggedProposal(index, run)
 		if err != nil {
 			return 0, err
 		} else if proposal == nil {

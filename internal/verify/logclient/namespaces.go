@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -74,27 +75,75 @@ type keyPage struct{ Keys []ListedKey }
 // below size, in activation order and without their public keys. Each page is what at least three parties
 // say, of which one is honest. Its memory does not grow with the number of keys.
 func (c *Client) VisitDerivedKeyIDs(ctx context.Context, size uint64, prefix string, visit func([]ListedKey) error) error {
+	return visitPages(ctx, func(ctx context.Context, pageNumber int) ([]ListedKey, error) {
+		return c.fetchAgreedKeyPage(ctx, fmt.Sprintf("/derived-keys/%d/%s?offset=%d", size, escapeID(prefix), pageNumber*keysPerPage))
+	}, func(page []ListedKey) (hasNext bool, err error) { return len(page) >= keysPerPage, visit(page) })
+}
+
+// visitPages calls visit with the pages in order, and reads ahead. The window grows with each page, so a short list costs one.
+func visitPages[Page any](ctx context.Context, fetchPage func(ctx context.Context, pageNumber int) (Page, error), visit func(Page) (hasNext bool, err error)) error {
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var pending []func() ([]ListedKey, error)
-	// The window grows with each full page, so a short list costs one page.
+	var pending []func() (Page, error)
 	for pageCount := 0; ; pageCount, pending = pageCount+1, pending[1:] {
 		for len(pending) <= min(pageCount, readAheadPages-1) {
-			path := fmt.Sprintf("/derived-keys/%d/%s?offset=%d", size, escapeID(prefix), (pageCount+len(pending))*keysPerPage)
-			getPage := sync.OnceValues(func() ([]ListedKey, error) { return c.fetchAgreedKeyPage(ctx, path) })
+			pageNumber := pageCount + len(pending)
+			getPage := sync.OnceValues(func() (Page, error) { return fetchPage(ctx, pageNumber) })
 			readers.Go(func() { _, _ = getPage() })
 			pending = append(pending, getPage)
 		}
 		page, err := pending[0]()
-		if err == nil {
-			err = visit(page)
+		if err != nil {
+			return err
 		}
-		if err != nil || len(page) < keysPerPage {
+		if hasNext, err := visit(page); err != nil || !hasNext {
 			return err
 		}
 	}
+}
+
+// AgreedHeads is a page that at least three parties give, of which one is honest.
+type AgreedHeads struct {
+	protocol.HeadPage
+	// Omitters have given a page that lacks one of the heads, or has an earlier one.
+	Omitters receipt.WitnessSet
+}
+
+// VisitDerivedHeads calls visit with each page of the keys of the namespace with prefix. A page has the last
+// request below size of each key for which that is at firstIndex or later.
+func (c *Client) VisitDerivedHeads(ctx context.Context, size uint64, prefix string, firstIndex uint64, visit func(*AgreedHeads) error) error {
+	return visitPages(ctx, func(ctx context.Context, pageNumber int) (*AgreedHeads, error) {
+		return c.fetchAgreedHeads(ctx, fmt.Sprintf("/derived-heads/%d/%s?from=%d&offset=%d", size, escapeID(prefix), firstIndex, pageNumber*protocol.KeysPerHeadPage))
+	}, func(page *AgreedHeads) (hasNext bool, err error) {
+		return page.KeyCount >= protocol.KeysPerHeadPage, visit(page)
+	})
+}
+
+func (c *Client) fetchAgreedHeads(ctx context.Context, path string) (*AgreedHeads, error) {
+	answers := fetchFromAll(ctx, c, func(ctx context.Context, source *party) ([]protocol.HeadPage, error) {
+		page, err := fetchWhenPublished[protocol.HeadPage](ctx, c, source, path)
+		return []protocol.HeadPage{page}, err
+	})
+	selected, err := selectList(c.policy, "head", answers, func(a, b protocol.HeadPage) bool { return a.KeyCount == b.KeyCount && slices.Equal(a.Heads, b.Heads) })
+	if err != nil {
+		return nil, err
+	}
+	agreed := &AgreedHeads{HeadPage: selected[0]}
+	for witness, answer := range answers {
+		if answer.Err != nil || slices.Equal(answer.Value[0].Heads, agreed.Heads) {
+			continue
+		}
+		reported := map[string]uint64{}
+		for _, head := range answer.Value[0].Heads {
+			reported[head.KeyID] = head.Index
+		}
+		if slices.ContainsFunc(agreed.Heads, func(head protocol.KeyHead) bool { return reported[head.KeyID] < head.Index }) {
+			agreed.Omitters = agreed.Omitters.With(witness)
+		}
+	}
+	return agreed, nil
 }
 
 // fetchAgreedKeyPage asks three parties, and all of them unless those agree.

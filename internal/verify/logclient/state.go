@@ -1,6 +1,7 @@
 package logclient
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -21,7 +22,7 @@ func (c *Client) FetchPublicState(ctx context.Context, checkpoint receipt.Checkp
 	if _, isUnknown := errors.AsType[*protocol.UnknownRulesError](err); err == nil || isUnknown {
 		return state, err
 	}
-	ledger, err := c.FetchLedger(ctx, checkpoint)
+	ledger, err := c.ReplayLedger(ctx, checkpoint)
 	if err != nil {
 		return nil, err
 	}
@@ -30,9 +31,39 @@ func (c *Client) FetchPublicState(ctx context.Context, checkpoint receipt.Checkp
 
 // FetchSignedState is FetchPublicState, but fails instead of reading the proposals.
 func (c *Client) FetchSignedState(ctx context.Context, size uint64) (*governance.PublicState, error) {
+	agreed, err := c.fetchAgreedState(ctx, size, governance.PublicStateView, "")
+	if err != nil {
+		return nil, err
+	}
+	state := new(governance.PublicState)
+	if err := json.Unmarshal(agreed, state); err != nil {
+		return nil, err
+	}
+	if state.RulesVersion > protocol.MaxBlockVersion {
+		return nil, fmt.Errorf("the log has %w", &protocol.UnknownRulesError{BlockVersion: state.RulesVersion})
+	}
+	return state, nil
+}
+
+// FetchLedger returns the submitters, grants, freezes, limits and voids under checkpoint, and possibly later ones.
+// All keys of the ledger are pending, and it knows no spending. Of the applied proposals it need only know that
+// with proposalDigest, which may be zero. Its cost, its trust and its fallback are those of FetchPublicState.
+func (c *Client) FetchLedger(ctx context.Context, checkpoint receipt.Checkpoint, proposalDigest protocol.Digest) (*governance.Ledger, error) {
+	var state governance.LedgerState
+	agreed, err := c.fetchAgreedState(ctx, checkpoint.Size, governance.LedgerStateView, "&proposal="+proposalDigest.String())
+	if err == nil && json.Unmarshal(agreed, &state) == nil && bytes.Equal(state.Proposal, proposalDigest[:]) {
+		if ledger, err := state.BuildLedger(); err == nil {
+			return ledger, nil
+		}
+	}
+	return c.ReplayLedger(ctx, checkpoint)
+}
+
+// fetchAgreedState returns the State that three parties have signed. parameters continues the query.
+func (c *Client) fetchAgreedState(ctx context.Context, size uint64, view governance.StateView, parameters string) (json.RawMessage, error) {
 	answers := fetchFromAll(ctx, c, func(ctx context.Context, source *party) ([]json.RawMessage, error) {
-		statement, err := fetchWhenPublished[governance.Statement](ctx, c, source, fmt.Sprintf("/proposals/%d?view=state", size))
-		if err == nil && !statement.IsSignedBy(c.policy.Witnesses[source.witness].Key.PublicKey, c.policy.Log.Name, size) {
+		statement, err := fetchWhenPublished[governance.Statement](ctx, c, source, fmt.Sprintf("/proposals/%d?view=%s%s", size, view, parameters))
+		if err == nil && !statement.IsSignedBy(c.policy.Witnesses[source.witness].Key.PublicKey, c.policy.Log.Name, size, view) {
 			err = fmt.Errorf("%w: the state of size %d lacks the party's signature", ErrInvalid, size)
 		}
 		return []json.RawMessage{statement.State}, err
@@ -41,12 +72,5 @@ func (c *Client) FetchSignedState(ctx context.Context, size uint64) (*governance
 	if err != nil {
 		return nil, err
 	}
-	state := new(governance.PublicState)
-	if err := json.Unmarshal(agreed[0], state); err != nil {
-		return nil, err
-	}
-	if state.RulesVersion > protocol.MaxBlockVersion {
-		return nil, fmt.Errorf("the log has %w", &protocol.UnknownRulesError{BlockVersion: state.RulesVersion})
-	}
-	return state, nil
+	return agreed[0], nil
 }

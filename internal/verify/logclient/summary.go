@@ -48,7 +48,7 @@ func (c *Client) fetchSummary(ctx context.Context, checkpoint receipt.Checkpoint
 }
 
 func (c *Client) summarizeLedger(ctx context.Context, checkpoint receipt.Checkpoint) (*governance.Summary, error) {
-	ledger, err := c.FetchLedger(ctx, checkpoint)
+	ledger, err := c.ReplayLedger(ctx, checkpoint)
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/crypto/cryptobyte"
 
+	"github.com/purlane/custody/internal/tlog/treehash"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -31,7 +32,7 @@ const (
 
 // Tree reads the tiles of one checkpoint. It verifies from the root downwards:
 // the partial tiles against the root, each full tile against its parent, and
-// each entry bundle against its tile. So every response is checked by itself,
+// each entry bundle against the root of its tile, whose hashes it does not download. So every response is checked by itself,
 // and a bad one costs only one retry. It is safe for concurrent use.
 type Tree struct {
 	client  *Client
@@ -93,27 +94,38 @@ func (t *Tree) FetchBundle(ctx context.Context, bundleIndex uint64) ([][]byte, e
 	if bundleIndex >= (t.size+TileWidth-1)/TileWidth {
 		return nil, fmt.Errorf("bundle %d is outside the tree of size %d", bundleIndex, t.size)
 	}
-	leafHashes, err := t.getTile(ctx, tileID{0, bundleIndex})
+	entryCount := int(min(t.size-bundleIndex*TileWidth, TileWidth))
+	expected, err := t.getBundleRoot(ctx, bundleIndex)
 	if err != nil {
 		return nil, err
 	}
-	path := formatTilePath("entries", bundleIndex, len(leafHashes))
+	path := formatTilePath("entries", bundleIndex, entryCount)
 	return fetchFromAny(ctx, t.client, t.sources, func(ctx context.Context, source *party) ([][]byte, error) {
-		body, err := t.client.fetchPath(ctx, source, path, len(leafHashes)*(2+maxEntrySize))
+		body, err := t.client.fetchPath(ctx, source, path, entryCount*(2+maxEntrySize))
 		if err != nil {
 			return nil, err
 		}
-		entries, err := parseBundle(body, len(leafHashes))
+		entries, err := parseBundle(body, entryCount)
 		if err != nil {
 			return nil, markInvalid(fmt.Errorf("%s: %w", path, err))
 		}
-		for i, entry := range entries {
-			if receipt.HashLeaf(entry) != leafHashes[i] {
-				return nil, fmt.Errorf("%w: entry %d in %s does not match its leaf hash", ErrInvalid, bundleIndex*TileWidth+uint64(i), path)
-			}
+		leafHashes := make([][32]byte, entryCount)
+		treehash.HashLeaves(leafHashes, func(i int) []byte { return entries[i] })
+		if receipt.HashTree(leafHashes) != expected {
+			return nil, fmt.Errorf("%w: the entries in %s do not match their subtree hash", ErrInvalid, path)
 		}
 		return entries, nil
 	})
+}
+
+// getBundleRoot returns the verified hash of the subtree over the entries of a bundle.
+func (t *Tree) getBundleRoot(ctx context.Context, bundleIndex uint64) ([32]byte, error) {
+	if bundleIndex == t.size/TileWidth {
+		return receipt.HashTree(t.partialTiles[0]), nil
+	}
+	t.upperMutex.Lock()
+	defer t.upperMutex.Unlock()
+	return t.getTileRoot(ctx, tileID{0, bundleIndex})
 }
 
 // ScanBundles calls visit with the entries from index from up to, but not including, index to, in order.
@@ -144,7 +156,7 @@ func (t *Tree) ScanBundles(ctx context.Context, from, to uint64, visit func(firs
 	return nil
 }
 
-// getTile returns a verified tile. The caller holds upperMutex if id.level > 0.
+// getTile returns a verified tile above level 0. The caller holds upperMutex.
 func (t *Tree) getTile(ctx context.Context, id tileID) ([][32]byte, error) {
 	if id.index == t.size>>(id.level*tileHeight)/TileWidth {
 		return t.partialTiles[id.level], nil
@@ -163,7 +175,7 @@ func (t *Tree) getTile(ctx context.Context, id tileID) ([][32]byte, error) {
 		}
 		return tile, err
 	})
-	if err == nil && id.level > 0 {
+	if err == nil {
 		t.upperTiles.Add(id, tile)
 	}
 	return tile, err
@@ -171,10 +183,6 @@ func (t *Tree) getTile(ctx context.Context, id tileID) ([][32]byte, error) {
 
 // getTileRoot returns the hash that the parent tile holds for the full tile id.
 func (t *Tree) getTileRoot(ctx context.Context, id tileID) ([32]byte, error) {
-	if id.level == 0 {
-		t.upperMutex.Lock()
-		defer t.upperMutex.Unlock()
-	}
 	parent, err := t.getTile(ctx, tileID{id.level + 1, id.index / TileWidth})
 	if err != nil {
 		return [32]byte{}, err

@@ -24,14 +24,14 @@ import (
 
 // The costs of reading chains, in entries of a scan that download as many bytes or take as long.
 const (
-	keyCost   = 20 // to list a key, and to ask for its head
-	walkCost  = 100
-	entryCost = 4
-	// maxChainsCost bounds the entries that are held in memory until all chains are read.
-	maxChainsCost = 2_000_000
-	// maxScanLength is the number of entries after which a scan tries the chains again.
-	maxScanLength       = 10 * maxChainsCost
-	maxOpenHeadRequests = 4
+	// pageCost is that of asking all parties about up to protocol.KeysPerHeadPage keys, and keysPerCost keys add 1.
+	pageCost, keysPerCost = 40, 4
+	walkCost              = 100
+	entryCost             = 4
+	// maxWalksCost bounds the heads and entries that are held in memory until all chains are read.
+	maxWalksCost = 2_000_000
+	// A scan tries the chains again after scanLengthFactor times the most that they can cost.
+	scanLengthFactor = 10
 )
 
 var errScanIsCheaper = errors.New("the chains cost more than a scan")
@@ -79,7 +79,8 @@ func (r *namespaceReader) readEntries(ctx context.Context) error {
 		if entries, err := r.readChains(ctx); err == nil {
 			return r.addEntries(entries, r.checkpoint.Size)
 		}
-		if err := r.scanLog(ctx, min(r.checkpoint.Size, r.namespace.CompleteSize+maxScanLength)); err != nil {
+		scanLength := scanLengthFactor * uint64(maxWalksCost+r.namespace.minKeyCount/keysPerCost)
+		if err := r.scanLog(ctx, min(r.checkpoint.Size, r.namespace.CompleteSize+scanLength)); err != nil {
 			return err
 		}
 	}
@@ -132,7 +133,6 @@ func (b *costBudget) chargeCost(cost int) error {
 // readChains returns the unread entries of all keys, in ascending order.
 func (r *namespaceReader) readChains(ctx context.Context) (entries []logclient.ChainEntry, err error) {
 	var budget costBudget
-	budget.remaining.Store(int64(min(r.checkpoint.Size-r.namespace.CompleteSize, maxChainsCost)))
 	heads, err := r.fetchUnreadHeads(ctx, &budget)
 	if err != nil {
 		return nil, err
@@ -140,14 +140,14 @@ func (r *namespaceReader) readChains(ctx context.Context) (entries []logclient.C
 	var entriesMutex sync.Mutex
 	walks, ctx := errgroup.WithContext(ctx)
 	walks.SetLimit(maxHistoryWalks)
-	for keyID, headIndex := range heads {
+	for _, head := range heads {
 		walks.Go(func() error {
-			chain := logclient.ChainRange{Checkpoint: r.checkpoint, FirstIndex: headIndex, AfterIndex: r.namespace.CompleteSize - 1}
+			chain := logclient.ChainRange{Checkpoint: r.checkpoint, FirstIndex: head.Index, AfterIndex: r.namespace.CompleteSize - 1}
 			return r.log.WalkChain(ctx, chain, func(page []logclient.ChainEntry) error {
 				entriesMutex.Lock()
 				defer entriesMutex.Unlock()
 				entries = append(entries, page...)
-				return cmp.Or(checkChainPage(keyID, page), budget.chargeCost(len(page)*entryCost))
+				return cmp.Or(checkChainPage(head.KeyID, page), budget.chargeCost(len(page)*entryCost))
 			})
 		})
 	}
@@ -168,50 +168,24 @@ func checkChainPage(keyID string, page []logclient.ChainEntry) error {
 	return nil
 }
 
-// fetchUnreadHeads returns the head of each key that has an unread request.
-func (r *namespaceReader) fetchUnreadHeads(ctx context.Context, budget *costBudget) (map[string]uint64, error) {
-	if int64(r.namespace.minKeyCount+1)*keyCost > budget.remaining.Load() {
-		return nil, errScanIsCheaper
+// fetchUnreadHeads returns the head of each key that has an unread request. It leaves in budget what their entries may cost.
+func (r *namespaceReader) fetchUnreadHeads(ctx context.Context, budget *costBudget) (heads []protocol.KeyHead, err error) {
+	scanCost := int64(r.checkpoint.Size - r.namespace.CompleteSize)
+	var keyCount int
+	chargeHeads := func(listedCount int) error {
+		listCost := pageCost*(1+listedCount/protocol.KeysPerHeadPage) + listedCount/keysPerCost
+		budget.remaining.Store(min(scanCost-int64(listCost), maxWalksCost))
+		return budget.chargeCost(len(heads) * walkCost)
 	}
-	var keys []logclient.ListedKey
-	err := r.log.VisitDerivedKeyIDs(ctx, r.checkpoint.Size, r.prefix, func(page []logclient.ListedKey) error {
-		keys = append(keys, page...)
-		r.namespace.minKeyCount = max(r.namespace.minKeyCount, len(keys))
-		return budget.chargeCost(len(page) * keyCost)
-	})
-	if err != nil {
+	if err := chargeHeads(r.namespace.minKeyCount); err != nil {
 		return nil, err
 	}
-	heads := map[string]uint64{}
-	requests, ctx := errgroup.WithContext(ctx)
-	requests.SetLimit(maxOpenHeadRequests)
-	for part := range slices.Chunk(keys, protocol.MaxHeadsPerRequest) {
-		requests.Go(func() error { return cmp.Or(ctx.Err(), r.addUnreadHeads(ctx, part, heads, budget)) })
-	}
-	return heads, requests.Wait()
-}
-
-// addUnreadHeads guards heads with the mutex.
-func (r *namespaceReader) addUnreadHeads(ctx context.Context, keys []logclient.ListedKey, heads map[string]uint64, budget *costBudget) error {
-	keyIDs := make([]string, len(keys))
-	for position, key := range keys {
-		keyIDs[position] = key.KeyID
-	}
-	answers := r.log.FetchHeads(ctx, r.checkpoint.Size, keyIDs)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for position, key := range keys {
-		headIndex, omitters, found := logclient.FindAgreedHead(answers, position)
-		if !found || headIndex < key.ActivationIndex {
-			return fmt.Errorf("fewer than %d parties reported the same head of key %q", protocol.WeakQuorum, key.KeyID)
-		}
-		r.omitters |= omitters
-		if headIndex > key.ActivationIndex && headIndex >= r.namespace.CompleteSize {
-			heads[key.KeyID] = headIndex
-			if err := budget.chargeCost(walkCost); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	err = r.log.VisitDerivedHeads(ctx, r.checkpoint.Size, r.prefix, r.namespace.CompleteSize, func(page *logclient.AgreedHeads) error {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		heads, keyCount, r.omitters = append(heads, page.Heads...), keyCount+page.KeyCount, r.omitters|page.Omitters
+		r.namespace.minKeyCount = max(r.namespace.minKeyCount, keyCount)
+		return chargeHeads(r.namespace.minKeyCount)
+	})
+	return heads, err
 }

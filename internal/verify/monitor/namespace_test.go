@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"path/filepath"
@@ -32,14 +33,15 @@ func newNamespaceFixture(t *testing.T, keyCount int) *keyFixture {
 
 func TestNamespaceIsReadByItsCheaperMethod(t *testing.T) {
 	for name, test := range map[string]struct {
-		keyCount   int
-		unusedPath string
-	}{"few keys": {3, "/tile/"}, "many keys": {2100, "/heads/"}} {
+		keyCount, fillerCount int
+		unusedPath            string
+	}{"few keys": {3, 1000, "/tile/"}, "two pages of keys": {protocol.KeysPerHeadPage + 1, 4000, "/tile/"}, "many keys and a short log": {2100, 100, ""}} {
 		t.Run(name, func(t *testing.T) {
 			f, directory := newNamespaceFixture(t, test.keyCount), t.TempDir()
+			unusedPath := cmp.Or(test.unusedPath, "/none")
 			publishAndPoll := func() *KeyReport {
 				view := f.log.Publish()
-				f.Serve(protocol.AllParties, logtest.RoutePrefix(test.unusedPath, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+				f.Serve(protocol.AllParties, logtest.RoutePrefix(unusedPath, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 					t.Errorf("the monitor requested %s", request.URL.Path)
 				}), view))
 				report := runOnce(t, f.Cluster, Config{Keys: f.key, StateDirectory: directory})
@@ -53,7 +55,8 @@ func TestNamespaceIsReadByItsCheaperMethod(t *testing.T) {
 			f.log.AddRequest("merchant-1", "d")
 			f.log.AddDerivedKey("merchant-new")
 			f.log.AddRequest("merchant-new", "e")
-			f.log.ExtendTo(f.log.GetSize()+1000, "filler")
+			f.log.ExtendTo(f.log.GetSize()+uint64(test.fillerCount), "filler")
+			unusedPath = cmp.Or(test.unusedPath, "/chain/")
 			if key := publishAndPoll(); key.ID != namespaceName || key.EntryCount != 5 || key.CompleteSize != f.log.GetSize() {
 				t.Errorf("got %+v, expected 5 entries below size %d", key, f.log.GetSize())
 			}
@@ -69,20 +72,23 @@ func TestPartiesCannotHideAnEntryOfANamespace(t *testing.T) {
 	f.log.AddRequest("merchant-stolen", "theft")
 	view, hiding := f.log.Publish(), f.log.Publish()
 	hiding.Namespaces = stale.Namespaces
-	for name, serve := range map[string]func(){
-		"two omit the key": func() { f.Serve(faultyPair, hiding) },
-		"four list nothing": func() {
-			f.Serve(protocol.NewPartySet(1, 2, 3, 4), logtest.RoutePrefix("/derived-keys/", logtest.NewStatusHandler(http.StatusServiceUnavailable), view))
-		},
-		"none serves the heads": func() {
-			f.Serve(protocol.AllParties, logtest.RoutePrefix("/heads/", logtest.NewStatusHandler(http.StatusServiceUnavailable), view))
-		},
-		"two alter what they send": func() { f.Serve(faultyPair, logtest.RewriteBodies(view, "/chain/", logtest.FlipLastBit)) },
+	refuseHeads := logtest.RoutePrefix("/derived-heads/", logtest.NewStatusHandler(http.StatusServiceUnavailable), view)
+	for name, test := range map[string]struct {
+		refusers   protocol.PartySet
+		faultyPair http.Handler
+		alerts     []AlertKind
+	}{
+		// The refusals make the monitor wait for the answers of the pair.
+		"two omit the key":         {protocol.NewPartySet(1, 2), hiding, []AlertKind{AlertOmittedEntry}},
+		"four list nothing":        {protocol.NewPartySet(1, 2, 3, 4), view, nil},
+		"none serves the heads":    {protocol.AllParties, view, nil},
+		"two alter what they send": {0, logtest.RewriteBodies(view, "/chain/", logtest.FlipLastBit), nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f.Serve(protocol.AllParties, view)
-			serve()
-			checkReport(t, runOnce(t, f.Cluster, Config{Keys: f.key}), view)
+			f.Serve(faultyPair, test.faultyPair)
+			f.Serve(test.refusers, refuseHeads)
+			checkReport(t, runOnce(t, f.Cluster, Config{Keys: f.key}), view, test.alerts...)
 			f.checkListed(t, "a", "b", "c", "theft")
 		})
 	}

@@ -274,6 +274,10 @@ func (s viewSource) GetPermissions() governance.Permissions {
 	return s.replayProposals().GetPermissions()
 }
 
+func (s viewSource) IsProposalApplied(digest protocol.Digest) bool {
+	return s.replayProposals().IsApplied(digest)
+}
+
 func (s viewSource) SignState(size uint64, stateHash [32]byte) []byte {
 	return governance.SignState(s.view.log.cluster.Secrets(s.party).CosignerKey, s.view.Origin, size, stateHash)
 }
