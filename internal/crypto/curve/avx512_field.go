@@ -59,15 +59,20 @@ func storeTransposedAVX512(destinations *laneAddresses, rowIndex int, w0, w1, w2
 	storeFourLanes(4, loadVector(&highPairIndexes))
 }
 
+// limbShifts holds the position of limb i + 1 in word i. For a shift by a number, Go 1.26 uses an SSE instruction.
+var limbShifts = [4][laneCount]uint64{
+	{51, 51, 51, 51, 51, 51, 51, 51}, {38, 38, 38, 38, 38, 38, 38, 38}, {25, 25, 25, 25, 25, 25, 25, 25}, {12, 12, 12, 12, 12, 12, 12, 12},
+}
+
 // setWordsAVX512 sets z to the little-endian 256-bit integers (w0, w1, w2, w3), reduced.
 func setWordsAVX512(z *integerLimbs, w0, w1, w2, w3 archsimd.Uint64x8) {
 	mask := archsimd.BroadcastUint64x8(1<<51 - 1)
 	wrapped := w3.AsInt64x8().ShiftAllRight(63).And(archsimd.BroadcastInt64x8(19))
 	z[0] = w0.And(mask).AsInt64x8().Add(wrapped)
-	z[1] = w0.ShiftAllRight(51).Or(w1.ShiftAllLeft(13)).And(mask).AsInt64x8()
-	z[2] = w1.ShiftAllRight(38).Or(w2.ShiftAllLeft(26)).And(mask).AsInt64x8()
-	z[3] = w2.ShiftAllRight(25).Or(w3.ShiftAllLeft(39)).And(mask).AsInt64x8()
-	z[4] = w3.ShiftAllRight(12).And(mask).AsInt64x8()
+	z[1] = w0.ShiftRight(loadVector(&limbShifts[0])).Or(w1.ShiftAllLeft(13)).And(mask).AsInt64x8()
+	z[2] = w1.ShiftRight(loadVector(&limbShifts[1])).Or(w2.ShiftAllLeft(26)).And(mask).AsInt64x8()
+	z[3] = w2.ShiftRight(loadVector(&limbShifts[2])).Or(w3.ShiftAllLeft(39)).And(mask).AsInt64x8()
+	z[4] = w3.ShiftRight(loadVector(&limbShifts[3])).And(mask).AsInt64x8()
 }
 
 //go:noinline

@@ -13,7 +13,10 @@ import (
 // Its exact values are at most 2^62.79 times their unit.
 //
 //go:noinline
-func multiplyLimbsAVX512(z, x, y, scratch *integerLimbs) {
+func multiplyLimbsAVX512(b *backend, zElement, xElement, yElement *element) {
+	z, x, y := zElement.asVector().asIntegers(), xElement.asVector().asIntegers(), yElement.asVector().asIntegers()
+	scratch := b.scratch.asIntegers()
+	zElement.asVector().termCount = 1
 	v0 := x[0]
 	v1 := v0.ConvertToFloat64()
 	v2 := y[0]
@@ -189,7 +192,10 @@ func multiplyLimbsAVX512(z, x, y, scratch *integerLimbs) {
 // Its exact values are at most 2^62.79 times their unit.
 //
 //go:noinline
-func squareLimbsAVX512(z, x, scratch *integerLimbs) {
+func squareLimbsAVX512(b *backend, zElement, xElement *element) {
+	z, x := zElement.asVector().asIntegers(), xElement.asVector().asIntegers()
+	scratch := b.scratch.asIntegers()
+	zElement.asVector().termCount = 1
 	v0 := x[0]
 	v1 := v0.ConvertToFloat64()
 	v2 := *(*archsimd.Float64x8)(unsafe.Pointer(&float1ExponentMinus51AVX512))
@@ -324,7 +330,9 @@ func squareLimbsAVX512(z, x, scratch *integerLimbs) {
 // addLimbsAVX512 sets z to x + y.
 //
 //go:noinline
-func addLimbsAVX512(z, x, y *integerLimbs) {
+func addLimbsAVX512(b *backend, zElement, xElement, yElement *element) {
+	z, x, y := zElement.asVector().asIntegers(), xElement.asVector().asIntegers(), yElement.asVector().asIntegers()
+	countSum(zElement, xElement, yElement)
 	v0 := x[0]
 	v1 := y[0]
 	v2 := v0.Add(v1)
@@ -350,7 +358,9 @@ func addLimbsAVX512(z, x, y *integerLimbs) {
 // subtractLimbsAVX512 sets z to x − y.
 //
 //go:noinline
-func subtractLimbsAVX512(z, x, y *integerLimbs) {
+func subtractLimbsAVX512(b *backend, zElement, xElement, yElement *element) {
+	z, x, y := zElement.asVector().asIntegers(), xElement.asVector().asIntegers(), yElement.asVector().asIntegers()
+	countSum(zElement, xElement, yElement)
 	v0 := x[0]
 	v1 := y[0]
 	v2 := v0.Sub(v1)
@@ -376,7 +386,9 @@ func subtractLimbsAVX512(z, x, y *integerLimbs) {
 // addAndSubtractLimbsAVX512 sets x and y to x + y and x − y.
 //
 //go:noinline
-func addAndSubtractLimbsAVX512(x, y *integerLimbs) {
+func addAndSubtractLimbsAVX512(b *backend, xElement, yElement *element) {
+	x, y := xElement.asVector().asIntegers(), yElement.asVector().asIntegers()
+	yElement.asVector().termCount = countSum(xElement, xElement, yElement)
 	v0 := x[0]
 	v1 := y[0]
 	v2 := v0.Add(v1)

@@ -75,8 +75,8 @@ func selectMultiplesAVX512(selected *[selectionGroupCount]addendLanes, row *quar
 	hasBit6 := indexes.AsInt16x32().ShiftAllLeft(9).ShiftAllRight(15).AsInt64x8()
 	topMask, topShift := archsimd.BroadcastUint16x32(1<<limbTopBits-1), archsimd.BroadcastUint16x32(limbTopBits)
 	selectQuarter := func(quarter *permutedQuarter) archsimd.Uint16x32 {
-		low := loadQuarters(&quarter[0]).ConcatPermute(loadQuarters(&quarter[1]), indexes)
-		high := loadQuarters(&quarter[2]).ConcatPermute(loadQuarters(&quarter[3]), indexes)
+		registers := (*[len(quarter)]archsimd.Uint16x32)(unsafe.Pointer(quarter))
+		low, high := registers[0].ConcatPermute(registers[1], indexes), registers[2].ConcatPermute(registers[3], indexes)
 		return selectBits(hasBit6, high.AsInt64x8(), low.AsInt64x8()).AsUint16x32()
 	}
 	for coordinate := range row {

@@ -142,14 +142,15 @@ func (w *workspace) addLanes(p, q *pointLanes, signs laneMask) {
 func (w *workspace) doubleLanes(p *pointLanes, count int) {
 	e, f, g, h := &w.e, &w.f, &w.g, &w.h
 	for range count {
-		w.setSquare(g, &p.x)
+		// The order keeps each operation away from the one whose result it needs.
 		w.setSquare(h, &p.y)
 		w.setSum(e, &p.x, &p.y)
+		w.setSquare(g, &p.x)
 		w.setSquare(f, &p.z)
 		w.setSquare(e, e)
 		w.setSumAndDifference(h, g)
-		w.setProduct(&p.y, g, h)
 		w.setSum(f, f, f)
+		w.setProduct(&p.y, g, h)
 		w.setDifference(f, f, g)
 		w.setDifference(e, e, h)
 		w.setProduct(&p.x, e, f)

@@ -67,12 +67,14 @@ func releaseVectorRegisters() {
 	}
 }
 
-// addTermCounts enforces the precondition under which kernelgen proves its bounds.
-func addTermCounts(x, y *vectorElement) int {
-	termCount := x.termCount + y.termCount
+// countSum sets and returns the termCount of z, which becomes x ± y. It enforces the
+// precondition under which kernelgen proves its bounds.
+func countSum(z, x, y *element) int {
+	termCount := x.asVector().termCount + y.asVector().termCount
 	if termCount > maxTermCount {
 		panic("curve: an unreduced sum exceeds maxTermCount")
 	}
+	z.asVector().termCount = termCount
 	return termCount
 }
 
@@ -125,84 +127,71 @@ func (b *backend) storeElement(destinations *laneAddresses, x *element) {
 	releaseVectorRegisters()
 }
 
-func (b *backend) setProduct(z, x, y *element) {
-	if !isVectorEnabled {
-		b.scalarBackend.setProduct(z, x, y)
-		return
-	}
-	product, left, right := z.asVector(), x.asVector(), y.asVector()
-	product.termCount = 1
-	if isAVX512Enabled {
-		multiplyLimbsAVX512(product.asIntegers(), left.asIntegers(), right.asIntegers(), b.scratch.asIntegers())
-		return
-	}
-	for half := range b.countHalves() {
-		multiplyLimbsAVX2(product.getHalf(half), left.getHalf(half), right.getHalf(half), b.scratch.getHalf(0))
+// fieldOperations holds the most frequent operations of the active backend. The methods that call them are
+// inlined, which a choice between three calls is not. That choice took an eighth of a point addition.
+var fieldOperations struct {
+	setProduct, setSum, setDifference func(b *backend, z, x, y *element)
+	setSquare, setSumAndDifference    func(b *backend, x, y *element)
+}
+
+func init() {
+	o := &fieldOperations
+	switch {
+	case isAVX512Enabled:
+		o.setProduct, o.setSum, o.setDifference = multiplyLimbsAVX512, addLimbsAVX512, subtractLimbsAVX512
+		o.setSquare, o.setSumAndDifference = squareLimbsAVX512, addAndSubtractLimbsAVX512
+	case isVectorEnabled:
+		o.setProduct, o.setSum, o.setDifference = multiplyHalves, addHalves, subtractHalves
+		o.setSquare, o.setSumAndDifference = squareHalves, addAndSubtractHalves
+	default:
+		o.setProduct = func(b *backend, z, x, y *element) { b.scalarBackend.setProduct(z, x, y) }
+		o.setSum = func(b *backend, z, x, y *element) { b.scalarBackend.setSum(z, x, y) }
+		o.setDifference = func(b *backend, z, x, y *element) { b.scalarBackend.setDifference(z, x, y) }
+		o.setSquare = func(b *backend, z, x *element) { b.scalarBackend.setSquare(z, x) }
+		o.setSumAndDifference = func(b *backend, x, y *element) { b.scalarBackend.setSumAndDifference(x, y) }
 	}
 }
 
-func (b *backend) setSquare(z, x *element) {
-	if !isVectorEnabled {
-		b.scalarBackend.setSquare(z, x)
-		return
-	}
-	square, base := z.asVector(), x.asVector()
-	square.termCount = 1
-	if isAVX512Enabled {
-		squareLimbsAVX512(square.asIntegers(), base.asIntegers(), b.scratch.asIntegers())
-		return
-	}
+func (b *backend) setProduct(z, x, y *element)       { fieldOperations.setProduct(b, z, x, y) }
+func (b *backend) setSquare(z, x *element)           { fieldOperations.setSquare(b, z, x) }
+func (b *backend) setSum(z, x, y *element)           { fieldOperations.setSum(b, z, x, y) }
+func (b *backend) setDifference(z, x, y *element)    { fieldOperations.setDifference(b, z, x, y) }
+func (b *backend) setSumAndDifference(x, y *element) { fieldOperations.setSumAndDifference(b, x, y) }
+
+// The next five functions run an AVX2 kernel on each half that has an active lane.
+
+func multiplyHalves(b *backend, z, x, y *element) {
+	z.asVector().termCount = 1
 	for half := range b.countHalves() {
-		squareLimbsAVX2(square.getHalf(half), base.getHalf(half), b.scratch.getHalf(0))
+		multiplyLimbsAVX2(z.asVector().getHalf(half), x.asVector().getHalf(half), y.asVector().getHalf(half), b.scratch.getHalf(0))
 	}
 }
 
-func (b *backend) setSum(z, x, y *element) {
-	if !isVectorEnabled {
-		b.scalarBackend.setSum(z, x, y)
-		return
-	}
-	sum, left, right := z.asVector(), x.asVector(), y.asVector()
-	sum.termCount = addTermCounts(left, right)
-	if isAVX512Enabled {
-		addLimbsAVX512(sum.asIntegers(), left.asIntegers(), right.asIntegers())
-		return
-	}
+func squareHalves(b *backend, z, x *element) {
+	z.asVector().termCount = 1
 	for half := range b.countHalves() {
-		addLimbsAVX2(sum.getHalf(half), left.getHalf(half), right.getHalf(half))
+		squareLimbsAVX2(z.asVector().getHalf(half), x.asVector().getHalf(half), b.scratch.getHalf(0))
 	}
 }
 
-func (b *backend) setDifference(z, x, y *element) {
-	if !isVectorEnabled {
-		b.scalarBackend.setDifference(z, x, y)
-		return
-	}
-	difference, left, right := z.asVector(), x.asVector(), y.asVector()
-	difference.termCount = addTermCounts(left, right)
-	if isAVX512Enabled {
-		subtractLimbsAVX512(difference.asIntegers(), left.asIntegers(), right.asIntegers())
-		return
-	}
+func addHalves(b *backend, z, x, y *element) {
+	countSum(z, x, y)
 	for half := range b.countHalves() {
-		subtractLimbsAVX2(difference.getHalf(half), left.getHalf(half), right.getHalf(half))
+		addLimbsAVX2(z.asVector().getHalf(half), x.asVector().getHalf(half), y.asVector().getHalf(half))
 	}
 }
 
-func (b *backend) setSumAndDifference(x, y *element) {
-	if !isVectorEnabled {
-		b.scalarBackend.setSumAndDifference(x, y)
-		return
-	}
-	left, right := x.asVector(), y.asVector()
-	left.termCount = addTermCounts(left, right)
-	right.termCount = left.termCount
-	if isAVX512Enabled {
-		addAndSubtractLimbsAVX512(left.asIntegers(), right.asIntegers())
-		return
-	}
+func subtractHalves(b *backend, z, x, y *element) {
+	countSum(z, x, y)
 	for half := range b.countHalves() {
-		addAndSubtractLimbsAVX2(left.getHalf(half), right.getHalf(half))
+		subtractLimbsAVX2(z.asVector().getHalf(half), x.asVector().getHalf(half), y.asVector().getHalf(half))
+	}
+}
+
+func addAndSubtractHalves(b *backend, x, y *element) {
+	y.asVector().termCount = countSum(x, x, y)
+	for half := range b.countHalves() {
+		addAndSubtractLimbsAVX2(x.asVector().getHalf(half), y.asVector().getHalf(half))
 	}
 }
 

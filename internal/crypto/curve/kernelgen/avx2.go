@@ -10,7 +10,7 @@ func listAVX2Kernels(termCount int64) []kernel {
 		return p.convertToInteger(p.loadFloatLimb("x", index, termCount), p.positions[index], p.getEightModuliLimb(index))
 	}
 	kernels := listSharedKernels(avx2, buildFloatProduct("x", "y", termCount), buildFloatProduct("x", "x", termCount), loadPositiveLimb)
-	return append(kernels, kernel{"setWords", "(z *LIMBS, w0, w1, w2, w3 WORDS)", "sets z to the little-endian 256-bit integers (w0, w1, w2, w3), reduced", buildFloatLoad()})
+	return append(kernels, kernel{name: "setWords", signature: "(z *LIMBS, w0, w1, w2, w3 WORDS)", description: "sets z to the little-endian 256-bit integers (w0, w1, w2, w3), reduced", body: buildFloatLoad()})
 }
 
 // boundFloatLimb returns the magnitude of a limb of a signed sum of termCount reduced

@@ -1,6 +1,9 @@
 package main
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+)
 
 // Each limb of a reduced element is in [minIntegerLimb, maxIntegerLimb].
 const (
@@ -13,7 +16,24 @@ func listAVX512Kernels(termCount int64) []kernel {
 	loadPositiveLimb := func(p *program, index int) integer {
 		return p.addIntegers(p.loadIntegerLimb("x", index, termCount), p.emitConstant(p.getEightModuliLimb(index)))
 	}
-	return listSharedKernels(avx512, buildIntegerProduct("x", "y", termCount), buildIntegerProduct("x", "x", termCount), loadPositiveLimb)
+	kernels := listSharedKernels(avx512, buildIntegerProduct("x", "y", termCount), buildIntegerProduct("x", "x", termCount), loadPositiveLimb)
+	// One call covers all lanes, so these kernels are the fieldOperations themselves, without a function around them.
+	for i, operands := range []string{"z, x, y", "z, x", "z, x, y", "z, x, y", "x, y"} {
+		k := &kernels[i]
+		elements := strings.ReplaceAll(operands, ",", "Element,") + "Element"
+		limbs := strings.ReplaceAll(elements, "Element", "Element.asVector().asIntegers()")
+		k.prologue = fmt.Sprintf("%s := %s\n", operands, limbs)
+		switch {
+		case strings.Contains(k.signature, "scratch"):
+			k.prologue += "scratch := b.scratch.asIntegers()\nzElement.asVector().termCount = 1\n"
+		case operands == "x, y":
+			k.prologue += "yElement.asVector().termCount = countSum(xElement, xElement, yElement)\n"
+		default:
+			k.prologue += "countSum(zElement, xElement, yElement)\n"
+		}
+		k.signature = fmt.Sprintf("(b *backend, %s *element)", elements)
+	}
+	return kernels
 }
 
 // loadIntegerLimb reads one limb of an operand that is a signed sum of termCount reduced elements.

@@ -41,6 +41,8 @@ const maxCarry = %#x
 type kernel struct {
 	name, signature, description string
 	body                         *program
+	// prologue precedes body, and has no vector instruction.
+	prologue string
 }
 
 func main() {
@@ -66,12 +68,12 @@ func generateFiles(termCount int64) (map[string][]byte, error) {
 
 func listSharedKernels(t *target, product, square *program, loadPositiveLimb func(p *program, index int) integer) []kernel {
 	return []kernel{
-		{"multiplyLimbs", "(z, x, y, scratch *LIMBS)", "sets z to x·y, reduced", product},
-		{"squareLimbs", "(z, x, scratch *LIMBS)", "sets z to x², reduced", square},
-		{"addLimbs", "(z, x, y *LIMBS)", "sets z to x + y", buildLimbwise(t, []string{"z"}, "Add")},
-		{"subtractLimbs", "(z, x, y *LIMBS)", "sets z to x − y", buildLimbwise(t, []string{"z"}, "Sub")},
-		{"addAndSubtractLimbs", "(x, y *LIMBS)", "sets x and y to x + y and x − y", buildLimbwise(t, []string{"x", "y"}, "Add", "Sub")},
-		{"canonicalizeLimbs", "(x *LIMBS) (w0, w1, w2, w3 INTEGERS)", "returns the words of x modulo p", buildCanonicalization(t, loadPositiveLimb)},
+		{name: "multiplyLimbs", signature: "(z, x, y, scratch *LIMBS)", description: "sets z to x·y, reduced", body: product},
+		{name: "squareLimbs", signature: "(z, x, scratch *LIMBS)", description: "sets z to x², reduced", body: square},
+		{name: "addLimbs", signature: "(z, x, y *LIMBS)", description: "sets z to x + y", body: buildLimbwise(t, []string{"z"}, "Add")},
+		{name: "subtractLimbs", signature: "(z, x, y *LIMBS)", description: "sets z to x − y", body: buildLimbwise(t, []string{"z"}, "Sub")},
+		{name: "addAndSubtractLimbs", signature: "(x, y *LIMBS)", description: "sets x and y to x + y and x − y", body: buildLimbwise(t, []string{"x", "y"}, "Add", "Sub")},
+		{name: "canonicalizeLimbs", signature: "(x *LIMBS) (w0, w1, w2, w3 INTEGERS)", description: "returns the words of x modulo p", body: buildCanonicalization(t, loadPositiveLimb)},
 	}
 }
 
@@ -89,7 +91,7 @@ func formatKernels(t *target, kernels []kernel) ([]byte, error) {
 		if magnitude, _ := k.body.largestMagnitude.Float64(); magnitude > 0 {
 			fmt.Fprintf(&source, "// Its exact values are at most 2^%.2f times their unit.\n", math.Ceil(100*math.Log2(magnitude))/100)
 		}
-		fmt.Fprintf(&source, "//\n//go:noinline\nfunc %sTARGET%s {\n%s}\n", k.name, k.signature, &k.body.source)
+		fmt.Fprintf(&source, "//\n//go:noinline\nfunc %sTARGET%s {\n%s%s}\n", k.name, k.signature, k.prologue, &k.body.source)
 		maps.Copy(constants, k.body.constants)
 	}
 	for _, name := range slices.Sorted(maps.Keys(constants)) {
