@@ -107,6 +107,7 @@ func (x *requestIndex) openRecentIndex() error {
 		return err
 	}
 	x.ids.SetFilterBytes(sizes.FilterBytes)
+	x.ids.StartBulkLoad()
 	x.live.Store(recent)
 	// Until verifyMainIndex, the stored entries may be of another history, and lack the branches above their end.
 	x.log.setUnfetchedEntries(0, recent.GetBegin())
@@ -115,14 +116,20 @@ func (x *requestIndex) openRecentIndex() error {
 }
 
 // backfillIndex returns nil once the index is complete, and an error only if the store has stopped.
-func (x *requestIndex) backfillIndex() error {
+// It calls onFetched once it needs nothing more from the archive or the peers.
+func (x *requestIndex) backfillIndex(onFetched func()) error {
 	recent := x.getLiveIndex()
 	if recent == x.ids {
+		onFetched()
 		return nil
 	}
 	if err := x.verifyMainIndex(); err != nil {
 		return err
 	}
+	if err := x.retryUntilDone("complete the log", x.indexOmittedPrefix); err != nil {
+		return err
+	}
+	onFetched()
 	if err := x.retryUntilDone("complete the log", x.catchUpMainIndex); err != nil {
 		return err
 	}
@@ -144,13 +151,15 @@ func (x *requestIndex) getFrozenHead() idindex.TreeHead {
 	return x.frozenHead
 }
 
+// indexOmittedPrefix extends the main index to the begin of the recent one.
+func (x *requestIndex) indexOmittedPrefix() error {
+	x.ids.RecordTreeHead(x.getFrozenHead())
+	return x.extendMainIndex(x.getLiveIndex().GetBegin(), x.ids.Insert)
+}
+
 // catchUpMainIndex ends with the switch. Each pass covers the entries that were appended during the previous one.
 func (x *requestIndex) catchUpMainIndex() error {
-	x.ids.RecordTreeHead(x.getFrozenHead())
-	if err := x.extendMainIndex(x.getLiveIndex().GetBegin(), x.ids.Insert); err != nil {
-		return err
-	}
-	// The backfill outruns the merges, and each search would read all the runs that they have yet to combine.
+	// Each search would read all the runs of the bulk load.
 	if err := x.ids.WaitForFastSearches(x.ctx); err != nil {
 		return err
 	}

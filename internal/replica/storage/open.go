@@ -214,7 +214,7 @@ func (s *Store) openDamage() error {
 
 // Start returns once the store can append entries. It first fetches and indexes what it lacks
 // of its snapshot's entries, unless it becomes a joiner, which does that in the background.
-// It starts to scrub and to repair, and fetches old blocks once the index is complete.
+// It starts to scrub and to repair, and fetches old blocks once it has the entries.
 func (s *Store) Start() error {
 	if s.archiver != nil && s.peers != nil {
 		s.background.Go(s.archiver.archiveRepeatedly)
@@ -251,14 +251,15 @@ func (s *Store) Start() error {
 // runBackfill fetches what a snapshot has skipped. The entries come first, because a joiner
 // depends on its peers until it has them. The attachment list covers listedSize entries.
 func (s *Store) runBackfill(listedSize uint64) {
-	if s.backfillIndex() != nil {
-		return
+	err := s.backfillIndex(func() {
+		s.background.Go(func() {
+			s.waitForCatalog()
+			_ = s.retryUntilDone("fetch old blocks", s.backfillBlocks)
+		})
+	})
+	if err == nil && !s.attachmentList.isComplete.Load() {
+		s.completeAttachmentList(listedSize)
 	}
-	if !s.attachmentList.isComplete.Load() {
-		s.background.Go(func() { s.completeAttachmentList(listedSize) })
-	}
-	s.waitForCatalog()
-	_ = s.retryUntilDone("fetch old blocks", s.backfillBlocks)
 }
 
 // Close finishes the pending snapshot and releases the directory. It does not

@@ -1,6 +1,7 @@
 package idindex
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -13,7 +14,11 @@ import (
 	"github.com/purlane/custody/test/assert"
 )
 
-var indexDirectory = flag.String("ids", "", "the directory store/ids of a stopped replica")
+var (
+	indexDirectory    = flag.String("ids", "", "the directory store/ids of a stopped replica")
+	backfillPairCount = flag.Uint64("pairs", 1e7, "the number of pairs that BenchmarkBackfill inserts")
+	backfillFilterMiB = flag.Uint64("filter-mib", 4096, "the memory for filters in BenchmarkBackfill")
+)
 
 func getUsage(b *testing.B) (cpuTime time.Duration, devicePageCount int64) {
 	const rusageBlockSize = 512
@@ -76,6 +81,36 @@ func readWrittenBytes(b *testing.B) (byteCount float64) {
 	}
 	assert.RequireValue(fmt.Sscanf(string(counters), "rchar: %f\nwchar: %f", new(float64), &byteCount))
 	return byteCount
+}
+
+// BenchmarkBackfill inserts -pairs as fast as a backfill may, until searches are fast.
+func BenchmarkBackfill(b *testing.B) {
+	for _, isBulkLoad := range []bool{false, true} {
+		b.Run(fmt.Sprintf("bulk=%t", isBulkLoad), func(b *testing.B) {
+			limits := GetDefaultLimits()
+			limits.FilterBytes = *backfillFilterMiB << 20
+			index := assert.RequireValue(Open(b.TempDir(), limits, testTreeHead, func(err error) { b.Error(err) }))
+			defer index.Close()
+			if isBulkLoad {
+				index.StartBulkLoad()
+			}
+			startCPUTime, _ := getUsage(b)
+			writtenBytes, pairs := readWrittenBytes(b), make([]Pair, 1<<16)
+			for begin := uint64(0); begin < *backfillPairCount; begin = index.GetEnd() {
+				for i := range pairs {
+					pairs[i] = Pair{Fingerprint: rand.Uint64() >> (64 - FingerprintBits), Index: begin + uint64(i)}
+				}
+				assert.RequireNoError(b, errors.Join(index.WaitForMergeBacklog(b.Context()), index.Insert(pairs, 0)))
+			}
+			b.ReportMetric(b.Elapsed().Seconds(), "insert-s")
+			assert.RequireNoError(b, index.WaitForFastSearches(b.Context()))
+			cpuTime, _ := getUsage(b)
+			pairCount := float64(index.GetEnd())
+			b.ReportMetric(pairCount/b.Elapsed().Seconds(), "pairs/s")
+			b.ReportMetric(float64(cpuTime-startCPUTime)/pairCount, "cpu-ns/pair")
+			b.ReportMetric((readWrittenBytes(b)-writtenBytes)/pairCount, "written-bytes/pair")
+		})
+	}
 }
 
 // BenchmarkFixedFilterMemory grows an index to a multiple of the pairs for which the filters have

@@ -119,7 +119,7 @@ func (x *Index) releaseRuns(sources []*run) {
 // A small run costs a search only its filter's false positives, and is due when the
 // newer runs have its size. A run of a partition costs a read once the filters exceed
 // the memory, so it is due when they have a quarter of its size, or if selectOverfullPartition
-// returns its partition. The caller holds mutex.
+// returns its partition. In a bulk load, any run is due when they have about twice its size. The caller holds mutex.
 func (x *Index) selectMerge(within partition) (sources []*run) {
 	runs := slices.DeleteFunc(slices.Clone(x.runs), func(r *run) bool { return r.Partition != within })
 	isOverfull := within != allFingerprints && within == x.selectOverfullPartition()
@@ -130,6 +130,9 @@ func (x *Index) selectMerge(within partition) (sources []*run) {
 			continue
 		}
 		isDue := isOverfull || x.needsSplit(within, candidate.PairCount) || newerCount >= candidate.PairCount || within != allFingerprints && 4*newerCount >= candidate.PairCount
+		if x.isBulkLoading.Load() {
+			isDue = x.needsSplit(within, candidate.PairCount) || 4*newerCount >= 7*candidate.PairCount
+		}
 		newerCount += candidate.PairCount
 		// Runs are split in order, so that those of each partition stay contiguous.
 		if isDue && end-i > 1 && (i == 0 || !x.needsSplit(within, newerCount)) {
@@ -166,7 +169,7 @@ func (x *Index) sumRequiredFilters() (filterSizes [partitionCount + 1]uint64, to
 // needsSplit keeps the filters of the runs of all fingerprints, which have up to twice the
 // pairs of the largest, within half of FilterBytes. Each of them would cost every search a read.
 func (x *Index) needsSplit(within partition, pairCount uint64) bool {
-	return within == allFingerprints && pairCount > min(x.limits.UnpartitionedRunPairs, x.filterBytes.Load()/5)
+	return within == allFingerprints && (pairCount > x.limits.UnpartitionedRunPairs || pairCount > x.filterBytes.Load()/5 && !x.isBulkLoading.Load())
 }
 
 // mergeRuns writes the pairs of sources to one run or, if they exceed

@@ -88,7 +88,7 @@ func (x *Index) discardFilter(source *run) {
 // prepareFilter gives a new run its filter before any search uses the run. It
 // leaves a run that is large for the memory limit to maintainFilters.
 func (x *Index) prepareFilter(created *run) error {
-	if created.estimateFilterSize() > x.filterBytes.Load()/partitionCount {
+	if x.isBulkLoading.Load() || created.estimateFilterSize() > x.filterBytes.Load()/partitionCount {
 		return nil
 	}
 	if err := x.writeFilter(created); err != nil {
@@ -148,7 +148,7 @@ func (x *Index) balanceFilters() (unfiltered *run) {
 		if !fitsLimit {
 			listed.setFilter(nil)
 		}
-		needsFilter := fitsLimit && listed.getFilterSize() == 0 || listed.isFilterDiscarded.Load()
+		needsFilter := fitsLimit && listed.getFilterSize() == 0 && !x.isBulkLoading.Load() || listed.isFilterDiscarded.Load()
 		if unfiltered == nil && needsFilter && !listed.isDamaged.Load() && !listed.isClosed.Load() {
 			unfiltered = listed
 		}

@@ -217,3 +217,34 @@ func TestReleasedIndexOpensAndGainsFilters(t *testing.T) {
 	}
 	assert.RequireNoError(t, log.searchAllPairs(t, index))
 }
+
+func TestBulkLoadBuildsFiltersOnlyAtItsEnd(t *testing.T) {
+	t.Parallel()
+	const stepSize = 1000
+	// The load leaves runs of all fingerprints that are too large for the filters' memory.
+	limits := Limits{MemtablePairs: stepSize, UnpartitionedRunPairs: 8 * stepSize, FilterBytes: 8 * stepSize}
+	index := assert.RequireValue(Open(t.TempDir(), limits, testTreeHead, func(err error) { t.Error(err) }))
+	defer index.Close()
+	index.StartBulkLoad()
+	random, pairs, fingerprints := rand.New(rand.NewPCG(17, 18)), make([]Pair, stepSize), []uint64(nil)
+	for range 32 {
+		for i := range pairs {
+			pairs[i] = Pair{Fingerprint: random.Uint64() >> (64 - FingerprintBits), Index: uint64(len(fingerprints))}
+			fingerprints = append(fingerprints, pairs[i].Fingerprint)
+		}
+		assert.RequireNoError(t, index.Insert(pairs, 0))
+		flushIndex(t, index)
+		waitForMerges(index)
+	}
+	if statistics := index.GetStatistics(); statistics.FilterBytes > 0 {
+		t.Errorf("the bulk load has %+v, expected no filter", statistics)
+	}
+	assert.RequireNoError(t, index.WaitForFastSearches(t.Context()))
+	if reads := measureFreshSearch(t, index); reads > 1.1 {
+		t.Errorf("a fresh fingerprint costs %.3f reads, expected at most 1.1: %+v", reads, index.GetStatistics())
+	}
+	candidates := assert.RequireValue(index.SearchSince(fingerprints, 0))
+	if len(candidates) != len(fingerprints) || slices.ContainsFunc(candidates, func(found Candidate) bool { return found.Index != uint64(found.Position) }) {
+		t.Errorf("the search has %d candidates, expected the own index for each of %d fingerprints", len(candidates), len(fingerprints))
+	}
+}

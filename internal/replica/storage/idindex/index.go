@@ -73,7 +73,9 @@ type Index struct {
 	// omittedPrefix is the log below the first index that the index covers. It is zero except after OpenSuffix.
 	omittedPrefix TreeHead
 	// filterBytes starts as Limits.FilterBytes.
-	filterBytes   atomic.Uint64
+	filterBytes atomic.Uint64
+	// isBulkLoading is set from StartBulkLoad until WaitForFastSearches.
+	isBulkLoading atomic.Bool
 	nextRunNumber atomic.Uint64
 	pageReadCount atomic.Uint64
 	// discardedFiles describes the damaged and missing files that Open found.

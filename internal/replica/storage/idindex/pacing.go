@@ -37,17 +37,27 @@ func (x *Index) areMergesBehind() bool {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	_, filterBytes := x.sumRequiredFilters()
-	return filterBytes > x.filterBytes.Load() || len(x.runs) > maxBacklogRunCount/2
+	return filterBytes > x.filterBytes.Load() && !x.isBulkLoading.Load() || len(x.runs) > maxBacklogRunCount/2
 }
+
+// StartBulkLoad favours insertions until WaitForFastSearches: runs get no filters, and are merged only
+// three of a size at a time. Searches stay correct, but read a page of each run.
+func (x *Index) StartBulkLoad() { x.isBulkLoading.Store(true) }
 
 // WaitForMergeBacklog slows a caller that inserts faster than the merges can follow.
 func (x *Index) WaitForMergeBacklog(ctx context.Context) error {
 	return x.waitForMerges(ctx, maxBacklogRunCount)
 }
 
-// WaitForFastSearches returns once no merge is due and the filters are loaded. Nothing may be inserted meanwhile.
+// WaitForFastSearches ends a bulk load, and returns once no merge is due and the filters are loaded. Nothing may be inserted meanwhile.
 func (x *Index) WaitForFastSearches(ctx context.Context) error {
+	// A merge that was selected in the bulk load must end in it, or it could split runs out of order.
+	if err := x.waitForMerges(ctx, 0); err != nil {
+		return err
+	}
+	x.isBulkLoading.Store(false)
 	err := x.waitForMerges(ctx, 0)
+	wait.SendSignal(x.filterSignal)
 	for err == nil && x.balanceFilters() != nil {
 		err = wait.SleepFor(ctx, filterPollInterval)
 	}
