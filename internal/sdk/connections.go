@@ -34,8 +34,9 @@ type connection struct {
 	roundTrip, minRoundTrip time.Duration
 	// linkDelay is the field of credit.Demand.
 	linkDelay time.Duration
-	// state is that of the latest pong.
-	state clusterState
+	// state and takesEnvelopes are those of the latest pong.
+	state          clusterState
+	takesEnvelopes bool
 }
 
 // traffic is updated for each frame, and so needs no mutex.
@@ -129,6 +130,7 @@ func (c *connections) handlePong(now time.Time, id protocol.PartyID, pong *wire.
 	if pong.GetCaughtUp() {
 		c.ready = c.ready.With(id)
 	}
+	party.takesEnvelopes = pong.GetTakesEnvelopes()
 	previousRoundTrip := party.roundTrip
 	party.roundTrip, party.pingSentAt = now.Sub(party.pingSentAt), time.Time{}
 	party.minRoundTrip = min(cmp.Or(party.minRoundTrip, party.roundTrip), party.roundTrip)
@@ -230,9 +232,11 @@ func (c *connections) getResponsive() protocol.PartySet {
 func (c *connections) listEnvelopeRecipients() (conns [protocol.PartyCount]*transport.Conn) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, id := range c.ready.ListMembers() {
-		if !c.reported.silent.Contains(id) || c.traffic[id-1].unreadBytes.Load() < maxUnreadBytes {
-			conns[id-1] = c.parties[id-1].conn
+	for i, party := range c.parties {
+		id := protocol.PartyID(i + 1)
+		isReading := c.ready.Contains(id) && !c.reported.silent.Contains(id)
+		if isReading || (c.ready.Contains(id) || party.takesEnvelopes) && c.traffic[i].unreadBytes.Load() < maxUnreadBytes {
+			conns[i] = party.conn
 		}
 	}
 	return conns

@@ -45,6 +45,15 @@ func TestOnlyASilentPartyStopsGettingEnvelopes(t *testing.T) {
 	}
 }
 
+func TestPartyAtTheEndOfItsCatchUpGetsEnvelopes(t *testing.T) {
+	c := newOverdueConnections(time.Unix(1000, 0), 0)
+	c.ready = protocol.AllParties &^ protocol.NewPartySet(1, 2)
+	c.parties[0].takesEnvelopes = true
+	if conns := c.listEnvelopeRecipients(); conns[0] == nil || conns[1] != nil {
+		t.Errorf("the connections of parties 1 and 2 are %v, expected only the first", conns[:2])
+	}
+}
+
 func TestPartiesThatTheQuorumNeedsAreNeverSilent(t *testing.T) {
 	now := time.Unix(1000, 0)
 	if classes := newOverdueConnections(now, protocol.NewPartySet(1, 2, 3)).classifyParties(now); classes.silent != 0 {

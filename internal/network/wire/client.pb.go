@@ -509,9 +509,11 @@ type Pong struct {
 	// That of all other connections. Only a submitter gets it.
 	OtherLoad *ClientLoad `protobuf:"bytes,3,opt,name=other_load,json=otherLoad,proto3" json:"other_load,omitempty"`
 	// Only a submitter gets it. If it is absent, the client assumes credit.DefaultGrant.
-	Grant         *Grant `protobuf:"bytes,4,opt,name=grant,proto3" json:"grant,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Grant *Grant `protobuf:"bytes,4,opt,name=grant,proto3" json:"grant,omitempty"`
+	// Whether the replica takes envelopes, which it does shortly before it has caught up.
+	TakesEnvelopes bool `protobuf:"varint,5,opt,name=takes_envelopes,json=takesEnvelopes,proto3" json:"takes_envelopes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Pong) Reset() {
@@ -570,6 +572,13 @@ func (x *Pong) GetGrant() *Grant {
 		return x.Grant
 	}
 	return nil
+}
+
+func (x *Pong) GetTakesEnvelopes() bool {
+	if x != nil {
+		return x.TakesEnvelopes
+	}
+	return false
 }
 
 // Grant is a client's part of the party's window. Package credit defines the costs.
@@ -1203,13 +1212,14 @@ const file_client_proto_rawDesc = "" +
 	"\vepoch_proof\x18\b \x01(\fH\x00R\n" +
 	"epochProof\x12?\n" +
 	"\rold_positions\x18\t \x01(\v2\x18.custody.v1.OldPositionsH\x00R\foldPositionsB\x06\n" +
-	"\x04body\"\xb8\x01\n" +
+	"\x04body\"\xe1\x01\n" +
 	"\x04Pong\x12\x1b\n" +
 	"\tcaught_up\x18\x01 \x01(\bR\bcaughtUp\x123\n" +
 	"\treadiness\x18\x02 \x01(\v2\x15.custody.v1.ReadinessR\treadiness\x125\n" +
 	"\n" +
 	"other_load\x18\x03 \x01(\v2\x16.custody.v1.ClientLoadR\totherLoad\x12'\n" +
-	"\x05grant\x18\x04 \x01(\v2\x11.custody.v1.GrantR\x05grant\"p\n" +
+	"\x05grant\x18\x04 \x01(\v2\x11.custody.v1.GrantR\x05grant\x12'\n" +
+	"\x0ftakes_envelopes\x18\x05 \x01(\bR\x0etakesEnvelopes\"p\n" +
 	"\x05Grant\x12!\n" +
 	"\fcredit_count\x18\x01 \x01(\rR\vcreditCount\x12&\n" +
 	"\x0fenvelope_gap_us\x18\x02 \x01(\rR\renvelopeGapUs\x12\x1c\n" +

@@ -51,7 +51,7 @@ func (c *connection) handleRequest(request *wire.ClientRequest) error {
 	config := &c.server.config
 	switch body := request.Body.(type) {
 	case *wire.ClientRequest_Ping:
-		pong := &wire.Pong{CaughtUp: config.IsCaughtUp(), Readiness: config.BuildReadiness(c.conn.GetPeerKey())}
+		pong := &wire.Pong{CaughtUp: config.IsCaughtUp(), TakesEnvelopes: config.TakesEnvelopes(), Readiness: config.BuildReadiness(c.conn.GetPeerKey())}
 		if c.submitterID != "" {
 			pong.OtherLoad = c.server.load.sumOthers(c)
 			pong.Grant = c.credits.ComputeGrant(time.Now(), credit.DecodeDemand(request.Demand)).Encode()

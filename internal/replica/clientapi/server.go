@@ -64,9 +64,11 @@ type Config struct {
 	Relay    *relay.Relay
 	// Submit starts the ordering of an envelope, and does not wait for it. It returns
 	// nil for one that is held or applied already.
-	Submit         func(envelope *protocol.Envelope, reportOld func(positions []uint32)) (searchWait time.Duration, err error)
-	ReadEntry      func(index uint64) ([]byte, error)
-	IsCaughtUp     func() bool
+	Submit     func(envelope *protocol.Envelope, reportOld func(positions []uint32)) (searchWait time.Duration, err error)
+	ReadEntry  func(index uint64) ([]byte, error)
+	IsCaughtUp func() bool
+	// TakesEnvelopes is true from shortly before IsCaughtUp.
+	TakesEnvelopes func() bool
 	BuildReadiness func(clientKey ed25519.PublicKey) *wire.Readiness
 	// WaitForHead returns once a checkpoint of size entries or more has five cosignatures.
 	WaitForHead func(ctx context.Context, size uint64) (*wire.Checkpoint, error)

@@ -52,8 +52,9 @@ func startFixture(t *testing.T, edits ...func(*Server)) *fixture {
 			f.submitted <- envelope
 			return 0, nil
 		},
-		WaitForHead: func(context.Context, uint64) (*wire.Checkpoint, error) { return new(wire.Checkpoint), nil },
-		IsCaughtUp:  func() bool { return !f.isRecovering.Load() },
+		WaitForHead:    func(context.Context, uint64) (*wire.Checkpoint, error) { return new(wire.Checkpoint), nil },
+		IsCaughtUp:     func() bool { return !f.isRecovering.Load() },
+		TakesEnvelopes: func() bool { return !f.isRecovering.Load() },
 		BuildReadiness: func(ed25519.PublicKey) *wire.Readiness {
 			return &wire.Readiness{SubmitterId: strings.Repeat("x", 1<<12)}
 		},

@@ -63,7 +63,7 @@ func (c *connection) parseFrame(frame []byte) (*protocol.Envelope, error) {
 }
 
 func (c *connection) openSubmission(submit *wire.Submit) error {
-	if !c.server.config.IsCaughtUp() {
+	if !c.server.config.TakesEnvelopes() {
 		return errNotCaughtUp
 	}
 	envelope, err := c.parseFrame(submit.Envelope)

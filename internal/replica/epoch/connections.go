@@ -6,9 +6,11 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/protocol"
 )
 
 // Connections accepts and dials the connections of one epoch. It starts before the Epoch
@@ -21,6 +23,11 @@ type Connections struct {
 	// attached is closed once epoch is set.
 	attached chan struct{}
 	epoch    *Epoch
+
+	mutex sync.Mutex // guards the fields below
+	// connected has the peers that have connected on the consensus lane. The fourth did at quorumConnectedAt.
+	connected         protocol.PartySet
+	quorumConnectedAt time.Time
 }
 
 // StartConnections serves listener, which it closes, until ctx ends. The caller must call Stop.
@@ -61,7 +68,25 @@ func (c *Connections) waitForEpoch(ctx context.Context) bool {
 	}
 }
 
+func (c *Connections) recordConnection(peer protocol.PartyID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.connected = c.connected.With(peer)
+	if c.quorumConnectedAt.IsZero() && c.connected.Count() >= protocol.Quorum-1 {
+		c.quorumConnectedAt = time.Now()
+	}
+}
+
+func (c *Connections) getQuorumConnectedAt() time.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.quorumConnectedAt
+}
+
 func (c *Connections) serveConnection(conn *transport.Conn) {
+	if peer, isMember := c.replica.Membership.FindReplica(conn.GetPeerKey()); isMember && conn.GetLane() == transport.LaneConsensus {
+		c.recordConnection(peer)
+	}
 	if c.waitForEpoch(conn.Context()) {
 		c.epoch.dispatchConnection(conn)
 	}

@@ -33,6 +33,8 @@ type Config struct {
 	Replica *config.Replica
 	// Follower has the identity that is bound to the epoch. The Epoch gives it the proof of the next one.
 	Follower *epochs.Follower
+	// Connections are served by Run, which stops them.
+	Connections *Connections
 	// LastBlock is the last block of Store, which Machine has applied.
 	LastBlock protocol.FinalizedBlock
 
@@ -92,6 +94,7 @@ func New(configuration Config) (*Epoch, error) {
 		Replica: configuration.Replica, Store: store, Machine: configuration.Machine, Chain: e.chain, Files: configuration.Files, Transfer: configuration.Transfer,
 		IsQuorumAhead:     func() bool { return e.collector.IsQuorumAhead() },
 		GetJoiners:        configuration.Heartbeats.GetJoiners,
+		ConnectedAt:       configuration.Connections.getQuorumConnectedAt(),
 		CheckRulesSupport: configuration.Heartbeats.CheckRulesSupport,
 		Consensus:         e.consensusMesh, Control: e.controlMesh, Envelopes: e.envelopeMesh, Logger: configuration.Logger, Metrics: configuration.Metrics,
 	}, configuration.LastBlock)
@@ -123,9 +126,9 @@ func (e *Epoch) observeDurable(block *protocol.Block) {
 	e.config.Heartbeats.MarkDurable(block.Height)
 }
 
-// Run serves connections, which it stops, until ctx ends or a write fails. ctx must
+// Run serves until ctx ends or a write fails. ctx must
 // end with that of Config.Follower.
-func (e *Epoch) Run(ctx context.Context, connections *Connections) error {
+func (e *Epoch) Run(ctx context.Context) error {
 	store := e.config.Store
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return e.ordering.Run(ctx) })
@@ -140,7 +143,7 @@ func (e *Epoch) Run(ctx context.Context, connections *Connections) error {
 			return fmt.Errorf("storage failed: %w", store.Err())
 		}
 	})
-	group.Go(func() error { connections.serveEpoch(ctx, e); return nil })
+	group.Go(func() error { e.config.Connections.serveEpoch(ctx, e); return nil })
 	group.Go(func() error { e.runSigning(ctx); return nil })
 	return errors.Join(group.Wait(), e.timestampBound.Close())
 }

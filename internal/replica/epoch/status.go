@@ -8,7 +8,7 @@ import (
 	"github.com/purlane/custody/internal/replica/heartbeat"
 )
 
-// IsCaughtUp reports whether the replica may cosign, coordinate and take envelopes.
+// IsCaughtUp reports whether the replica may cosign and coordinate.
 func (e *Epoch) IsCaughtUp() bool { return e.ordering.GetStatus().CaughtUp }
 
 // GetMinPeerCount returns the number of other parties that the replica needed to vote when the epoch began.

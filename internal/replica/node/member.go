@@ -46,7 +46,7 @@ func (n *node) runEpoch(ctx context.Context) (transition, error) {
 	}
 	data := n.data
 	current, err := epoch.New(epoch.Config{
-		Replica: configuration, Follower: follower, LastBlock: data.lastBlock,
+		Replica: configuration, Follower: follower, Connections: connections, LastBlock: data.lastBlock,
 		Store: data.store, Machine: data.machine, Outcomes: data.outcomes, Files: data.files, Published: &data.published,
 		Transfer: n.transfer, Heartbeats: n.heartbeats, Stages: n.stages, Logger: n.logger, Metrics: metrics,
 	})
@@ -62,7 +62,7 @@ func (n *node) runEpoch(ctx context.Context) (transition, error) {
 		snapshots <- n.waitForSnapshot(epochCtx, data.store, current.GetMinPeerCount(), func() bool { return !current.IsCaughtUp() })
 		follower.Stop()
 	}()
-	err = current.Run(epochCtx, connections)
+	err = current.Run(epochCtx)
 	data.appliedHeight = current.GetAppliedHeight()
 	latest := follower.Stop()
 	snapshot := <-snapshots

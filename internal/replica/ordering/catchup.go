@@ -22,17 +22,19 @@ const (
 func (h *Host) dispatchCatchUp(needsSync bool) {
 	l := &h.loop
 	chainHeight, hasRoom := l.pool.GetChainStatus()
-	if hasRoom && !l.isFetchingHeaders && (needsSync || l.hasHeaderBacklog || l.deliveredHeight > chainHeight) {
+	lacksHeaders := needsSync || l.hasHeaderBacklog || l.deliveredHeight > chainHeight
+	if hasRoom && !l.isFetchingHeaders && lacksHeaders {
 		l.isFetchingHeaders = true
 		h.headerRequests <- chainHeight + 1
 	}
 	for l.pool.GetOpenRangeCount() == 0 || l.pool.GetOpenRangeCount() < h.config.Transfer.GetRangeWindow() {
 		locations := l.pool.TakeRange()
 		if len(locations) == 0 {
-			return
+			break
 		}
 		h.ranges <- locations
 	}
+	h.isCatchUpEnding.Store(l.pool.UpdateCatchUp(lacksHeaders))
 }
 
 func (h *Host) fetchHeaders(ctx context.Context) {

@@ -54,6 +54,8 @@ type Config struct {
 	IsQuorumAhead func() bool
 	// GetJoiners returns the peers whose last heartbeat said that they are joiners.
 	GetJoiners func() protocol.PartySet
+	// ConnectedAt is that of consensus.Config.
+	ConnectedAt time.Time
 	// CheckRulesSupport returns an error unless enough parties can finalize a block of blockVersion.
 	CheckRulesSupport func(blockVersion uint8) error
 	// The meshes of the lanes with these names.
@@ -101,8 +103,9 @@ type Host struct {
 	durableBlock  atomic.Pointer[protocol.Block]
 	durableSignal chan struct{}
 
-	// The loop publishes status.
-	status atomic.Pointer[consensus.Status]
+	// The loop publishes these.
+	status          atomic.Pointer[consensus.Status]
+	isCatchUpEnding atomic.Bool
 
 	loop loopState
 }
@@ -151,7 +154,7 @@ func New(configuration Config, last protocol.FinalizedBlock) (_ *Host, err error
 	if last.Block.Height > 0 {
 		stored.Finalized = last
 	}
-	coreConfig := consensus.Config{Membership: replica.Membership, Self: replica.Party, PrivateKey: replica.ReplicaKey, Payloads: h.loop.pool}
+	coreConfig := consensus.Config{Membership: replica.Membership, Self: replica.Party, PrivateKey: replica.ReplicaKey, Payloads: h.loop.pool, ConnectedAt: configuration.ConnectedAt}
 	rand.Read(coreConfig.Challenge[:])
 	if h.loop.core, err = consensus.New(coreConfig, stored, time.Now()); err != nil {
 		return nil, fmt.Errorf("restore consensus from %s: %w", replica.DataDirectory, err)
@@ -188,6 +191,10 @@ func (h *Host) Run(ctx context.Context) error {
 
 // GetStatus returns the state of consensus after the last event.
 func (h *Host) GetStatus() *consensus.Status { return h.status.Load() }
+
+// TakesEnvelopes reports whether the party has caught up, or has requested its last range.
+// The pending envelopes then arrive during the end of the catch-up, and its first vote does not wait for them.
+func (h *Host) TakesEnvelopes() bool { return h.GetStatus().CaughtUp || h.isCatchUpEnding.Load() }
 
 // GetMinPeerCount returns the number of other parties that this one needed to vote at its start.
 func (h *Host) GetMinPeerCount() int { return h.minPeerCount }

@@ -33,6 +33,8 @@ type chain struct {
 	finalizations []*Certificate
 	unstored      []chainPosition
 	stored        chainPosition
+	// storedHeight is above that of stored within the blocks that the host has fetched itself.
+	storedHeight uint64
 	// archivedView is the view of the last stored block that has a certificate.
 	// Peers can fetch every block up to it from the host's store.
 	archivedView uint64
@@ -89,6 +91,7 @@ func (ch *chain) markDelivered(held *heldBlock, certified bool) {
 }
 
 func (ch *chain) markStored(height, blockWindow uint64) {
+	ch.storedHeight = height
 	for len(ch.unstored) > 0 && ch.unstored[0].height <= height {
 		ch.stored, ch.unstored = ch.unstored[0], ch.unstored[1:]
 		if ch.stored.certified {
@@ -165,7 +168,7 @@ func (c *Core) listBlocks(branch []*heldBlock) []*protocol.Block {
 }
 
 func (c *Core) isHostBehind() bool {
-	return c.chain.delivered.block.Height-c.chain.stored.height >= c.limits.blockWindow
+	return c.chain.delivered.block.Height >= c.chain.storedHeight+c.limits.blockWindow
 }
 
 // deliverFinalized outputs finalized blocks in order, as far as the host keeps up.

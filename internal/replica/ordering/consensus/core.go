@@ -120,7 +120,7 @@ func newCore(config Config, clusterID protocol.Digest, scheme signatureScheme, l
 		rounds:         make(map[uint64]*round),
 		nullifyTallies: make(map[Subject]*tally),
 		chain:          newChain(stored.Finalized),
-		recovery:       recovery{challenge: config.Challenge, answeredAt: never, quorumAt: never, catchUpView: unknownView},
+		recovery:       recovery{challenge: config.Challenge, connectedAt: config.ConnectedAt, answeredAt: never, quorumAt: never, catchUpView: unknownView},
 		estimator:      marginEstimator{measuringSince: never},
 		changed:        true,
 

@@ -51,6 +51,8 @@ type recovery struct {
 	nextQueryAt instant
 	// reportCount is the largest number of concurrent reports so far.
 	reportCount int
+	// connectedAt is that of Config.
+	connectedAt time.Time
 	// answeredAt is when getMinReportCount peers had sent their first report, or never.
 	answeredAt instant
 	// quorumAt is when reportCount reached getMinReportCount, or never.
@@ -269,9 +271,7 @@ func (c *Core) advanceRecovery() {
 	hasBound := r.reportCount >= rejoinReportCount || r.resumed
 	// The blocks must be stored too: they replace those that this party voted for and lost.
 	hasRejoined := !r.rejoined && hasBound && c.isAboveLostVotes(c.finalizedView) && c.isAboveLostVotes(c.chain.stored.view)
-	// A party with four reports waits for the other two until they count as absent. Their
-	// first reports would hold the evidence, so the wait begins with those of the four.
-	isQueryClosed := r.rejoined || hasRejoined || r.reportCount == allReportCount || c.hasReached(max(r.quorumAt, r.answeredAt+minAbsence))
+	isQueryClosed := r.rejoined || hasRejoined || r.reportCount == allReportCount || c.hasReached(max(r.quorumAt, c.getAbsenceStart()+minAbsence))
 	if isQueryClosed && r.evidenceFloor < c.finalizedView {
 		// Pruning raises the floor, so it waits for the reports and their evidence.
 		r.evidenceFloor = c.finalizedView
@@ -290,6 +290,18 @@ func (c *Core) advanceRecovery() {
 		}
 	}
 	c.queryPeers()
+}
+
+// getAbsenceStart returns the time from which a party with four reports waits for the other two, whose
+// first reports would hold the evidence of lost votes. That is when the four had sent theirs. A peer sends
+// a probe once it is connected, so the wait for one that has sent nothing began when the four had connected.
+func (c *Core) getAbsenceStart() instant {
+	r := &c.recovery
+	isReportDue := slices.ContainsFunc(c.peers[:], func(p peer) bool { return p.heardAt != 0 && p.report.firstSequence == 0 })
+	if r.connectedAt.IsZero() || isReportDue {
+		return r.answeredAt
+	}
+	return r.connectedAt.Sub(c.start)
 }
 
 // confirmRejoin counts the peers whose last probe shows a finalization of at least rejoinView.
@@ -325,10 +337,26 @@ func (c *Core) discardLostVotes() {
 
 func (c *Core) getStallTimeout() time.Duration { return stallMargin + 2*c.timing.roundTrip }
 
+// isQuorumMissing reports whether three peers, of which one is honest, wait for an overdue
+// finalization, while fewer than five peers vote.
+func (c *Core) isQuorumMissing() bool {
+	reachable, voting := c.classifyPeers()
+	overdueCount := 0
+	for _, id := range reachable.ListMembers() {
+		if c.peers[id].probe.Overdue {
+			overdueCount++
+		}
+	}
+	return overdueCount >= protocol.WeakQuorum && voting.Count() < protocol.Quorum
+}
+
 // hasAbstentionTimedOut reports whether the cluster finalizes nothing without this party,
 // or has had the time in which an honest leader ends the abstention. The second limit does
 // not depend on any peer: a faulty one that each quorum needs sets the pace of the blocks.
 func (c *Core) hasAbstentionTimedOut() bool {
+	if c.isQuorumMissing() {
+		return true
+	}
 	quorumAt := c.recovery.quorumAt
 	expectedEnd := quorumAt + 2*time.Duration(c.limits.pipelineDepth)*c.getBlockInterval()
 	return c.hasReached(min(max(c.finalizedAt, quorumAt), expectedEnd) + c.getStallTimeout())

@@ -95,6 +95,48 @@ func TestNeededPartyResumesOneAbsenceAfterTheFirstReports(t *testing.T) {
 	}
 }
 
+// The peers have connected while the party replayed its blocks.
+func TestWaitForAbsentPeersOverlapsTheReplay(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 30 * time.Millisecond
+	for name, test := range map[string]struct {
+		hasConnectedPeer       bool
+		minElapsed, maxElapsed time.Duration
+	}{
+		"two peers have crashed":     {false, 2 * roundTrip, 4 * roundTrip},
+		"one peer sends only probes": {true, minAbsence + roundTrip, minAbsence + 2*roundTrip},
+	} {
+		s := startCluster(t, roundTrip)
+		leader := getLeaders(s)[0]
+		getLaterHost(leader, 2).simulateCrash()
+		second, restarted := getLaterHost(leader, 3), getLaterHost(leader, 4)
+		s.intercept = func(from, _ *simHost, data []byte) bool {
+			return from != second || test.hasConnectedPeer && data[1] == typeProbe
+		}
+		restarted.simulateCrash()
+		s.runFor(2 * heartbeatInterval)
+		restarted.startCore()
+		restarted.core.recovery.connectedAt = restarted.core.start.Add(-minAbsence)
+		waitForPhase(t, s, PhaseResumed, restarted)
+		if elapsed := restarted.core.now; elapsed < test.minElapsed || elapsed > test.maxElapsed {
+			t.Errorf("%s: the party resumed after %s, expected %s to %s", name, elapsed, test.minElapsed, test.maxElapsed)
+		}
+	}
+}
+
+func TestDeliveryContinuesBeforeAllFetchedBlocksAreStored(t *testing.T) {
+	const fetchedHeight = 2000
+	c := &Core{chain: newChain(protocol.FinalizedBlock{}), limits: productionLimits}
+	fetched := &protocol.Block{Height: fetchedHeight, View: MakeView(1, fetchedHeight)}
+	c.skipDelivery(fetched, fetched.ComputeDigest())
+	for _, unstoredCount := range []uint64{c.limits.blockWindow, c.limits.blockWindow - 1} {
+		c.chain.markStored(fetchedHeight-unstoredCount, c.limits.blockWindow)
+		if expected := unstoredCount >= c.limits.blockWindow; c.isHostBehind() != expected {
+			t.Errorf("isHostBehind is %t with %d unstored blocks, expected %t", c.isHostBehind(), unstoredCount, expected)
+		}
+	}
+}
+
 func TestQueriesDoNotKeepIdleLeaderProposing(t *testing.T) {
 	t.Parallel()
 	s := startCluster(t, 30*time.Millisecond)

@@ -22,9 +22,10 @@ type chain struct {
 	completeCount, deliveredCount int
 	// endOffset is the offset of the next block.
 	endOffset int
-	// rangeHeight and rangePosition are the first envelope that TakeRange has not visited.
-	rangeHeight   uint64
-	rangePosition int
+	// rangeEnd is the first envelope that TakeRange has not passed.
+	rangeEnd queuePosition
+	// shortRangeEntry is the first envelope of the last range below rangeBytes, or nil.
+	shortRangeEntry *entry
 	// openRangeCount is the number of results of TakeRange without a ReturnRange.
 	openRangeCount int
 	appliedTimeMS  uint64

@@ -238,8 +238,9 @@ func (c *Core) SetNetwork(network Network) {
 	wasBehind := c.network.IsBehind
 	c.network = network
 	if network.IsBehind && !wasBehind {
-		c.resends.behindAt = c.now
+		c.resends = resendWait{behindAt: c.now, caughtUpAt: never}
 	} else if wasBehind && !network.IsBehind {
+		c.resends.caughtUpAt = c.now
 		c.resends.startWait(c.now, c.getGracePeriod())
 	}
 }

@@ -139,7 +139,7 @@ func (c *Core) listQueriedBlocks() []queuedBlock {
 	queue, begin := c.chain.queue, c.chain.completeCount
 	end := begin
 	for ; end < len(queue) && c.isInLookahead(end); end++ {
-		if c.chain.openRangeCount > 0 && (queue[end].Block.Height >= c.chain.rangeHeight || c.isBeyondHead(queue[end])) {
+		if c.chain.openRangeCount > 0 && (queue[end].Block.Height >= c.chain.rangeEnd.height || c.isBeyondHead(queue[end])) {
 			break
 		}
 	}

@@ -18,6 +18,12 @@ const (
 	lookaheadBytes = 32 << 20
 )
 
+// queuePosition is that of an envelope in a queued block.
+type queuePosition struct {
+	height   uint64
+	position int
+}
+
 // isInLookahead reports whether the envelopes of the queued block at index may be
 // fetched. The first always may, so that a full mempool cannot stop the log.
 func (c *Core) isInLookahead(index int) bool {
@@ -30,50 +36,64 @@ func (c *Core) isInLookahead(index int) bool {
 // ReturnRange with the others. Until then they are not fetched by digest, so it must return
 // a range that the stores lack. A host that never calls TakeRange only catches up more slowly.
 func (c *Core) TakeRange() []protocol.EnvelopeLocation {
-	locations := c.cutRange()
-	if len(locations) > 0 {
-		c.chain.openRangeCount++
+	if !c.needsRanges() {
+		return nil
 	}
+	ch := &c.chain
+	locations, size, end := c.listNextRange()
+	if len(locations) == 0 {
+		ch.rangeEnd = end
+		return nil
+	}
+	if size < rangeBytes {
+		// Blocks that become known one at a time must not fill the window with short ranges.
+		if short := ch.shortRangeEntry; short != nil && short.fetch.isInRange && short.envelope == nil && !short.isRemoved {
+			return nil
+		}
+		ch.shortRangeEntry = c.entries[locations[0].Digest]
+	}
+	for _, location := range locations {
+		c.entries[location.Digest].fetch.isInRange = true
+	}
+	ch.rangeEnd, ch.openRangeCount = end, ch.openRangeCount+1
 	return locations
 }
 
 // GetOpenRangeCount returns the number of ranges that have been taken and not returned.
 func (c *Core) GetOpenRangeCount() int { return c.chain.openRangeCount }
 
-func (c *Core) cutRange() (locations []protocol.EnvelopeLocation) {
+func (c *Core) needsRanges() bool {
 	ch := &c.chain
 	if ch.completeCount == len(ch.queue) {
-		return nil
+		return false
 	}
 	incomplete := ch.queue[ch.completeCount]
 	// A party that is not behind may be about to get a large new block from its submitter.
 	isBacklog := ch.endOffset-incomplete.offset > headBytes && len(ch.queue)-ch.completeCount > maxLiveBlocks
-	if !c.network.IsBehind && !isBacklog {
-		return nil
+	return (c.network.IsBehind || isBacklog) &&
+		!slices.ContainsFunc(incomplete.entries, func(target *entry) bool { return c.now < c.getLagDeadline(target) })
+}
+
+// listNextRange returns the envelopes from chain.rangeEnd up to end that need a request, and their size.
+func (c *Core) listNextRange() (locations []protocol.EnvelopeLocation, size int, end queuePosition) {
+	ch := &c.chain
+	end = ch.rangeEnd
+	if height := ch.queue[ch.completeCount].Block.Height; end.height < height {
+		end = queuePosition{height, 0}
 	}
-	if slices.ContainsFunc(incomplete.entries, func(target *entry) bool { return c.now < c.getLagDeadline(target) }) {
-		return nil
-	}
-	if ch.rangeHeight < incomplete.Block.Height {
-		ch.rangeHeight, ch.rangePosition = incomplete.Block.Height, 0
-	}
-	size := 0
-	for index := int(ch.rangeHeight - ch.queue[0].Block.Height); index < len(ch.queue) && c.isInLookahead(index); index++ {
-		for queued := ch.queue[index]; ch.rangePosition < len(queued.entries); ch.rangePosition++ {
+	for index := int(end.height - ch.queue[0].Block.Height); index < len(ch.queue) && c.isInLookahead(index); index++ {
+		for queued := ch.queue[index]; end.position < len(queued.entries); end.position++ {
 			if size >= rangeBytes {
-				return locations
+				return locations, size, end
 			}
-			target := queued.entries[ch.rangePosition]
-			if !target.needsRequest() {
-				continue
+			if target := queued.entries[end.position]; target.needsRequest() {
+				size += max(target.size, minQueryCost)
+				locations = append(locations, protocol.EnvelopeLocation{Height: end.height, Position: end.position, EnvelopeRef: queued.Block.Envelopes[end.position]})
 			}
-			size += max(target.size, minQueryCost)
-			target.fetch.isInRange = true
-			locations = append(locations, protocol.EnvelopeLocation{Height: ch.rangeHeight, Position: ch.rangePosition, EnvelopeRef: queued.Block.Envelopes[ch.rangePosition]})
 		}
-		ch.rangeHeight, ch.rangePosition = ch.rangeHeight+1, 0
+		end = queuePosition{end.height + 1, 0}
 	}
-	return locations
+	return locations, size, end
 }
 
 // AddFetched holds an envelope of a range until MarkApplied returns its digest. It

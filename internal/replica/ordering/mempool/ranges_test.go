@@ -74,6 +74,18 @@ func TestRangeIsFetchedByDigestOnlyAfterItsReturn(t *testing.T) {
 	requireEqual(t, "applied height", c.appliedHeights[7], 3)
 }
 
+func TestOnlyOneShortRangeIsOpen(t *testing.T) {
+	c := newCluster(t)
+	core := c.addBacklog(1, 1)
+	first := core.TakeRange()
+	for height := range uint64(2) {
+		core.AddFinalized([]protocol.FinalizedBlock{{Block: c.createBlock(2+height, c.createEnvelope("a", envelopeSize))}})
+		requireEqual(t, "length of a second short range", len(core.TakeRange()), 0)
+	}
+	core.ReturnRange(first)
+	requireEqual(t, "length of the next range", len(core.TakeRange()), 2)
+}
+
 func TestRangeOmitsQueriedEnvelopes(t *testing.T) {
 	c := newCluster(t)
 	core := c.addBacklog(1, 10)

@@ -2,24 +2,40 @@ package mempool
 
 import "time"
 
-// resendWait postpones the fetches of pending envelopes after a catch-up. A client sends no
-// envelope to a party that is behind, and all its unordered ones once that party has caught up.
+// resendWait postpones the fetches of pending envelopes after a catch-up. A client sends no envelope
+// to a party that is far behind, and all its unordered ones once that party takes envelopes again.
 // Fetching them too would transfer each twice, just when the quorum waits for this party's link.
 type resendWait struct {
-	// The last catch-up lasted from behindAt to caughtUpAt.
+	// The last catch-up lasted from behindAt to caughtUpAt, which is never while it lasts.
 	behindAt, caughtUpAt instant
-	// nextCopyDeadline is the time by which the next copy is expected.
+	// nextCopyDeadline is the time by which the next copy is expected, or 0 before the wait.
 	nextCopyDeadline instant
 }
 
-// startWait allows one grace period for a client to learn of the catch-up's end, and one for its first copy.
-func (w *resendWait) startWait(now instant, grace time.Duration) {
-	w.caughtUpAt, w.nextCopyDeadline = now, now+2*grace
+// UpdateCatchUp reports whether a party that is behind should take envelopes from clients again. That is so
+// from its last range on: earlier copies would delay the ranges, and later ones would leave the link idle.
+func (c *Core) UpdateCatchUp(lacksHeaders bool) (isEnding bool) {
+	ch := &c.chain
+	if !c.network.IsBehind || lacksHeaders || len(ch.queue) > 0 && ch.endOffset-ch.queue[0].offset > lookaheadBytes {
+		return false
+	}
+	if ch.completeCount == len(ch.queue) || ch.rangeEnd.height > ch.height {
+		c.resends.startWait(c.now, c.getGracePeriod())
+	}
+	return c.resends.nextCopyDeadline != 0
 }
 
-// recordCopy extends a running wait for each direct copy of an envelope that was known before it.
+// startWait allows one grace period for a client to learn that the party takes envelopes, and one
+// for its first copy. Only the first call of a catch-up has an effect.
+func (w *resendWait) startWait(now instant, grace time.Duration) {
+	if w.nextCopyDeadline == 0 {
+		w.nextCopyDeadline = now + 2*grace
+	}
+}
+
+// recordCopy extends the wait for each direct copy of an envelope that was known before the end of the catch-up.
 func (w *resendWait) recordCopy(late lateCopy, grace time.Duration) {
-	if late.knownAt <= w.caughtUpAt && late.arrivedAt < w.nextCopyDeadline {
+	if late.knownAt <= w.caughtUpAt && late.arrivedAt < max(w.nextCopyDeadline, w.caughtUpAt) {
 		w.nextCopyDeadline = max(w.nextCopyDeadline, late.arrivedAt+grace)
 	}
 }

@@ -48,3 +48,28 @@ func TestTricklingSubmitterDelaysFetchesByHalfOfTheCatchUp(t *testing.T) {
 	c.advanceTime(roundTrip)
 	requireEqual(t, "parties at which the last envelope is ready", c.listReady(missed[len(missed)-1]), protocol.AllParties)
 }
+
+func TestCatchUpIsEndingFromTheLastRange(t *testing.T) {
+	c := newCluster(t)
+	core := c.addBacklog(3, 10)
+	core.TakeRange()
+	requireEqual(t, "result before the last range", core.UpdateCatchUp(false), false)
+	takeAllRanges(core)
+	requireEqual(t, "result without all headers", core.UpdateCatchUp(true), false)
+	requireEqual(t, "result after the last range", core.UpdateCatchUp(false), true)
+	core.AddFinalized([]protocol.FinalizedBlock{{Block: c.createBlock(4, c.createEnvelope("a", envelopeSize))}})
+	requireEqual(t, "result after another block", core.UpdateCatchUp(false), true)
+	for height := range uint64(lookaheadBytes / envelopeSize) {
+		core.AddFinalized([]protocol.FinalizedBlock{{Block: c.createBlock(5+height, c.createEnvelope("a", envelopeSize))}})
+	}
+	requireEqual(t, "result beyond the lookahead", core.UpdateCatchUp(false), false)
+}
+
+func TestWaitForResendsOverlapsTheEndOfTheCatchUp(t *testing.T) {
+	c := newCluster(t)
+	core := c.addBacklog(0, 0)
+	core.UpdateCatchUp(false)
+	missed := c.missPendingEnvelopes(1, time.Second)
+	c.advanceTime(roundTrip)
+	requireEqual(t, "parties at which the envelope is ready", c.listReady(missed[0]), protocol.AllParties)
+}
