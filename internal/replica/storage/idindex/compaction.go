@@ -62,6 +62,7 @@ func (x *Index) installRuns(created, sources []*run) error {
 	x.mutex.Lock()
 	x.runs = runs
 	if len(sources) == 0 {
+		x.spareSlots = x.frozen[0].slots
 		x.frozen = slices.Delete(x.frozen, 0, 1)
 	}
 	x.changed.Broadcast()

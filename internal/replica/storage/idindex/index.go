@@ -97,6 +97,8 @@ type Index struct {
 	changed *sync.Cond
 	active  *memtable
 	frozen  []*memtable
+	// spareSlots is nil, or those of the last flushed memtable.
+	spareSlots []Pair
 	// runs has the runs of each partition from oldest to newest. It is replaced,
 	// never modified.
 	runs []*run
@@ -234,7 +236,8 @@ func (x *Index) freezeActive() {
 		x.changed.Wait()
 	}
 	if x.err == nil {
-		x.frozen, x.active = append(x.frozen, x.active), newMemtable(x.limits.MemtablePairs, x.active.end)
+		x.frozen, x.active = append(x.frozen, x.active), newMemtable(x.limits.MemtablePairs, x.active.end, x.spareSlots)
+		x.spareSlots = nil
 		x.changed.Broadcast()
 	}
 }

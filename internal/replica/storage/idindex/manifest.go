@@ -202,7 +202,7 @@ func (x *Index) truncateRuns(end uint64) error {
 	}
 	x.mutex.Lock()
 	x.runs = kept
-	x.active = newMemtable(x.limits.MemtablePairs, x.getDurableEnd(kept))
+	x.active = newMemtable(x.limits.MemtablePairs, x.getDurableEnd(kept), nil)
 	x.mutex.Unlock()
 	if err := x.writeManifest(kept); err != nil {
 		return err

@@ -18,8 +18,12 @@ type memtable struct {
 	begin, end uint64
 }
 
-func newMemtable(capacity int, begin uint64) *memtable {
-	slots := make([]Pair, 2<<bits.Len(uint(capacity-1)))
+// newMemtable reuses spareSlots, which is nil or from a table of the same capacity that nothing reads any more.
+func newMemtable(capacity int, begin uint64, spareSlots []Pair) *memtable {
+	slots := spareSlots
+	if slots == nil {
+		slots = make([]Pair, 2<<bits.Len(uint(capacity-1)))
+	}
 	// A fresh page that is read before it is written faults twice, and the second fault
 	// interrupts the other cores. That was the largest cost of a restart's replay.
 	clear(slots)
