@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -53,15 +52,23 @@ func (p *privatePayout) hasConflict() bool {
 	return p.result.Err != nil && p.result.Err.Code == client.CodeRequestIDConflict && p.result.Err.LoggedRequestID == ""
 }
 
-func selectPayouts(payouts []*privatePayout, isSelected func(*privatePayout) bool) []*privatePayout {
-	return slices.DeleteFunc(slices.Clone(payouts), func(p *privatePayout) bool { return !isSelected(p) })
+func selectPayouts(payouts []*privatePayout, isSelected func(*privatePayout) bool) (selected []*privatePayout) {
+	for _, p := range payouts {
+		if isSelected(p) {
+			selected = append(selected, p)
+		}
+	}
+	return selected
 }
 
 // visitConcurrently calls visit with each selected payout.
 func visitConcurrently(payouts []*privatePayout, isSelected func(*privatePayout) bool, visit func(*privatePayout)) {
+	if payouts = selectPayouts(payouts, isSelected); len(payouts) == 0 {
+		return
+	}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentLookups)
-	for _, p := range selectPayouts(payouts, isSelected) {
+	for _, p := range payouts {
 		group.Go(func() error {
 			visit(p)
 			return nil

@@ -29,7 +29,8 @@ type payoutFields struct {
 
 // decodePayouts reads the body of POST /v1/payouts. An invalid element has an error as its result.
 func decodePayouts(body io.Reader, secret *config.BlindingSecret, now time.Time) (payouts []*privatePayout, err error) {
-	var fields payoutFields
+	const typicalFieldCount = 16
+	fields := payoutFields{presentFields: make([]*string, 0, typicalFieldCount)}
 	var approvals []*client.Approval
 	err = decodeList(body, "payouts", true, &approvals, func(decoder *jsontext.Decoder) error {
 		fields = payoutFields{presentFields: fields.presentFields[:0]}
