@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
@@ -22,6 +23,7 @@ type reconcileCommand struct {
 	From           uint64          `xor:"from" placeholder:"INDEX" help:"First index to compare. Default: 0."`
 	To             *uint64         `xor:"to" placeholder:"INDEX" help:"First index after the range. Default: the end of the log."`
 	Key            []string        `placeholder:"KEY_ID" help:"Compare only these keys, or namespaces such as 'merchant-*'."`
+	FollowChains   bool            `help:"With --key: read only the entries of those keys. Three parties then vouch that none is missing, and cancellations are not counted."`
 	Submitter      string          `placeholder:"ID" help:"Compare only this submitter's requests."`
 	Format         string          `enum:"table,csv,json" default:"table" help:"Output format: table, csv or json."`
 	Expected       []string        `sep:"none" placeholder:"FILE" help:"A payout file of the intended payouts. A logged payout that no such file has, or that is void, is a difference. Repeatable."`
@@ -36,6 +38,9 @@ func (*reconcileCommand) Help() string {
 func (c *reconcileCommand) Run(ctx context.Context) error {
 	defer runtime.KeepAlive(allocateBallast())
 	options := reconcile.Options{Selection: reconcile.Selection{From: c.From, To: c.To}, KeyIDs: c.Key, SubmitterID: c.Submitter, ReceiptPaths: c.Receipts}
+	if options.FollowsChains = c.FollowChains; c.FollowChains && len(c.Key) == 0 {
+		return errors.New("--follow-chains needs --key")
+	}
 	if c.Day != "" {
 		location, err := time.LoadLocation(c.TimeZone)
 		if err != nil {

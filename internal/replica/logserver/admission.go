@@ -27,6 +27,7 @@ const (
 	// A hop in a key's chain decodes the entries that it skips, up to maxEntriesPerRead.
 	costPerChainEntry = 500 * time.Nanosecond
 	maxEntriesPerRead = 16
+	costPerJSONByte   = 3 * time.Nanosecond // to compress it
 	costPerListedKey  = 200 * time.Nanosecond
 )
 

@@ -35,6 +35,8 @@ const (
 	writeTimeout      = 30 * time.Second
 	idleTimeout       = 60 * time.Second
 	retryAfterSeconds = "1"
+	// minCompressedJSONSize selects the lists, which shrink to about a tenth, and not the proofs.
+	minCompressedJSONSize = 8 << 10
 	// archiveTimeout bounds the remote reads of one request, so that its 503 precedes the timeouts of the clients.
 	archiveTimeout = 2500 * time.Millisecond
 )
@@ -223,6 +225,12 @@ func (s *Server) computeResponse(request *http.Request, matched route, argument 
 		}
 	}
 	result, err := matched.handle(v, request, argument)
+	if result.contentType == contentTypeJSON && len(result.body) >= minCompressedJSONSize {
+		if result.isNegotiated, result.isGzipped = true, isGzipAccepted(request.Header); result.isGzipped {
+			budget.chargeCost(time.Duration(len(result.body)) * costPerJSONByte)
+			result.body = compressBody(result.body)
+		}
+	}
 	if !errors.Is(err, storage.ErrUnavailable) {
 		return result, err
 	}

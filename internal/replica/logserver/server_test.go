@@ -120,6 +120,35 @@ func TestBundleIsCompressedOnlyWhenAccepted(t *testing.T) {
 	}
 }
 
+func TestOnlyLongJSONIsCompressed(t *testing.T) {
+	log := newTestLog(t, 300)
+	log.source.mutex.Lock()
+	for number := range 200 {
+		log.source.keys = append(log.source.keys, Key{ID: fmt.Sprint("listed-", number), ActivationIndex: 1})
+	}
+	log.source.mutex.Unlock()
+	plain, compressed := sendRequest(t, log.client, http.MethodGet, log.baseURL+"/keys", ""), sendRequest(t, log.client, http.MethodGet, log.baseURL+"/keys", "gzip")
+	decompressed := assert.RequireValue(io.ReadAll(assert.RequireValue(gzip.NewReader(bytes.NewReader(compressed.body)))))
+	if !bytes.Equal(decompressed, plain.body) || compressed.header.Get("Content-Encoding") != "gzip" || plain.header.Get("Vary") != "Accept-Encoding" {
+		t.Errorf("the list has %d bytes and the headers %v, and with gzip %d bytes and %v", len(plain.body), plain.header, len(decompressed), compressed.header)
+	}
+	if proof := sendRequest(t, log.client, http.MethodGet, log.baseURL+"/proof/inclusion/1/300", "gzip"); proof.header.Get("Content-Encoding") != "" {
+		t.Errorf("a proof has the headers %v, expected no Content-Encoding", proof.header)
+	}
+}
+
+func TestEntryListRefusesBadIndexes(t *testing.T) {
+	log := newTestLog(t, 400)
+	tooMany := "0"
+	for index := range protocol.MaxListedEntries {
+		tooMany += fmt.Sprint(",", index+1)
+	}
+	for _, indexes := range []string{"", "1,1", "2,1", "400", "1,", "01", tooMany} {
+		log.fetchPath(t, "/entries/400?indexes="+indexes, http.StatusBadRequest, "no-store")
+	}
+	log.fetchPath(t, "/entries/401?indexes=1", http.StatusNotFound, "no-store")
+}
+
 func TestErrorsAreNotCacheable(t *testing.T) {
 	log := newTestLog(t, 300)
 	for code, paths := range map[int]string{

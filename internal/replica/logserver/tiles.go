@@ -3,7 +3,6 @@ package logserver
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"net/http"
 	"regexp"
 	"strconv"
@@ -123,9 +122,9 @@ func (v *view) serveEntryBundle(request *http.Request, argument string) (respons
 	}
 	v.bulkAdmission.chargeCost(time.Duration(len(result.body)) * costPerByte)
 	if result.isGzipped {
-		result.body, err = v.bundles.compressBundle(address, result.body)
+		result.body = v.bundles.compressBundle(address, result.body)
 	}
-	return result, err
+	return result, nil
 }
 
 func appendEntry(body, entry []byte) []byte {
@@ -148,8 +147,7 @@ func isGzipAccepted(header http.Header) bool {
 
 // bundleCache holds compressed entry bundles, since all monitors fetch the same ones.
 type bundleCache struct {
-	compressed  *lru.Cache[tileAddress, []byte]
-	compressors sync.Pool
+	compressed *lru.Cache[tileAddress, []byte]
 }
 
 func newBundleCache() *bundleCache {
@@ -157,22 +155,27 @@ func newBundleCache() *bundleCache {
 	return &bundleCache{compressed: compressed}
 }
 
-func (c *bundleCache) compressBundle(address tileAddress, plain []byte) ([]byte, error) {
-	compressor, ok := c.compressors.Get().(*gzip.Writer)
-	if !ok {
-		compressor, _ = gzip.NewWriterLevel(nil, gzip.BestSpeed) // It fails only for an invalid level.
+func (c *bundleCache) compressBundle(address tileAddress, plain []byte) []byte {
+	compressed := compressBody(plain)
+	if cap(compressed) <= maxCachedBundleSize {
+		c.compressed.Add(address, compressed)
 	}
-	defer c.compressors.Put(compressor)
+	return compressed
+}
+
+var compressors = sync.Pool{New: func() any {
+	compressor, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // It fails only for an invalid level.
+	return compressor
+}}
+
+func compressBody(plain []byte) []byte {
+	compressor := compressors.Get().(*gzip.Writer)
+	defer compressors.Put(compressor)
 	var buffer bytes.Buffer
 	compressor.Reset(&buffer)
-	_, err := compressor.Write(plain)
-	if err = errors.Join(err, compressor.Close()); err != nil {
-		return nil, err
-	}
-	if buffer.Cap() <= maxCachedBundleSize {
-		c.compressed.Add(address, buffer.Bytes())
-	}
-	return buffer.Bytes(), nil
+	_, _ = compressor.Write(plain) // A buffer accepts every write.
+	_ = compressor.Close()
+	return buffer.Bytes()
 }
 
 func (v *view) checkEntryExists(index uint64) error {

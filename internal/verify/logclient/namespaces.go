@@ -71,10 +71,10 @@ func describeLookupError(kind, name string, err error) error {
 // keyPage is the JSON of GET /derived-keys/<size>/<prefix>.
 type keyPage struct{ Keys []ListedKey }
 
-// VisitDerivedKeyIDs calls visit with each page of the keys of the namespace with prefix that are active
+// visitDerivedKeyIDs calls visit with each page of the keys of the namespace with prefix that are active
 // below size, in activation order and without their public keys. Each page is what at least three parties
 // say, of which one is honest. Its memory does not grow with the number of keys.
-func (c *Client) VisitDerivedKeyIDs(ctx context.Context, size uint64, prefix string, visit func([]ListedKey) error) error {
+func (c *Client) visitDerivedKeyIDs(ctx context.Context, size uint64, prefix string, visit func([]ListedKey) error) error {
 	return visitPages(ctx, func(ctx context.Context, pageNumber int) ([]ListedKey, error) {
 		return c.fetchAgreedKeyPage(ctx, fmt.Sprintf("/derived-keys/%d/%s?offset=%d", size, escapeID(prefix), pageNumber*keysPerPage))
 	}, func(page []ListedKey) (hasNext bool, err error) { return len(page) >= keysPerPage, visit(page) })
@@ -104,24 +104,24 @@ func visitPages[Page any](ctx context.Context, fetchPage func(ctx context.Contex
 	}
 }
 
-// AgreedHeads is a page that at least three parties give, of which one is honest.
-type AgreedHeads struct {
+// agreedHeads is a page that at least three parties give, of which one is honest.
+type agreedHeads struct {
 	protocol.HeadPage
-	// Omitters have given a page that lacks one of the heads, or has an earlier one.
-	Omitters receipt.WitnessSet
+	// omitters have given a page that lacks one of the heads, or has an earlier one.
+	omitters receipt.WitnessSet
 }
 
-// VisitDerivedHeads calls visit with each page of the keys of the namespace with prefix. A page has the last
+// visitDerivedHeads calls visit with each page of the keys of the namespace with prefix. A page has the last
 // request below size of each key for which that is at firstIndex or later.
-func (c *Client) VisitDerivedHeads(ctx context.Context, size uint64, prefix string, firstIndex uint64, visit func(*AgreedHeads) error) error {
-	return visitPages(ctx, func(ctx context.Context, pageNumber int) (*AgreedHeads, error) {
+func (c *Client) visitDerivedHeads(ctx context.Context, size uint64, prefix string, firstIndex uint64, visit func(*agreedHeads) error) error {
+	return visitPages(ctx, func(ctx context.Context, pageNumber int) (*agreedHeads, error) {
 		return c.fetchAgreedHeads(ctx, fmt.Sprintf("/derived-heads/%d/%s?from=%d&offset=%d", size, escapeID(prefix), firstIndex, pageNumber*protocol.KeysPerHeadPage))
-	}, func(page *AgreedHeads) (hasNext bool, err error) {
+	}, func(page *agreedHeads) (hasNext bool, err error) {
 		return page.KeyCount >= protocol.KeysPerHeadPage, visit(page)
 	})
 }
 
-func (c *Client) fetchAgreedHeads(ctx context.Context, path string) (*AgreedHeads, error) {
+func (c *Client) fetchAgreedHeads(ctx context.Context, path string) (*agreedHeads, error) {
 	answers := fetchFromAll(ctx, c, func(ctx context.Context, source *party) ([]protocol.HeadPage, error) {
 		page, err := fetchWhenPublished[protocol.HeadPage](ctx, c, source, path)
 		return []protocol.HeadPage{page}, err
@@ -130,7 +130,7 @@ func (c *Client) fetchAgreedHeads(ctx context.Context, path string) (*AgreedHead
 	if err != nil {
 		return nil, err
 	}
-	agreed := &AgreedHeads{HeadPage: selected[0]}
+	agreed := &agreedHeads{HeadPage: selected[0]}
 	for witness, answer := range answers {
 		if answer.Err != nil || slices.Equal(answer.Value[0].Heads, agreed.Heads) {
 			continue
@@ -140,7 +140,7 @@ func (c *Client) fetchAgreedHeads(ctx context.Context, path string) (*AgreedHead
 			reported[head.KeyID] = head.Index
 		}
 		if slices.ContainsFunc(agreed.Heads, func(head protocol.KeyHead) bool { return reported[head.KeyID] < head.Index }) {
-			agreed.Omitters = agreed.Omitters.With(witness)
+			agreed.omitters = agreed.omitters.With(witness)
 		}
 	}
 	return agreed, nil
@@ -200,7 +200,7 @@ func (c *Client) FindAbsentKeys(ctx context.Context, size uint64, keyIDs []strin
 	return absentIDs, nil
 }
 
-// VisitDerivedKeys is VisitDerivedKeyIDs with the public keys, which it derives from the proven root.
+// VisitDerivedKeys is visitDerivedKeyIDs with the public keys, which it derives from the proven root.
 func (c *Client) VisitDerivedKeys(ctx context.Context, size uint64, namespace *Namespace, visit func([]ListedKey) error) error {
 	genesis, err := c.fetchGenesis(ctx)
 	if err != nil {
@@ -211,7 +211,7 @@ func (c *Client) VisitDerivedKeys(ctx context.Context, size uint64, namespace *N
 	if err != nil {
 		return err
 	}
-	return c.VisitDerivedKeyIDs(ctx, size, namespace.Prefix, func(page []ListedKey) error {
+	return c.visitDerivedKeyIDs(ctx, size, namespace.Prefix, func(page []ListedKey) error {
 		keys := make([]derive.Key, len(page))
 		for i := range page {
 			keys[i] = derive.Key{Root: root, ID: []byte(page[i].KeyID)}

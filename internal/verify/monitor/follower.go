@@ -24,7 +24,7 @@ const (
 	// A walk over more than historyDistance log entries can fetch full pages. Few
 	// run at a time, or they would time out in the parties' bandwidth queues.
 	historyDistance = 100_000
-	maxHistoryWalks = 24
+	maxHistoryWalks = logclient.MaxConcurrentWalks
 	maxRecentWalks  = 256
 	// maxListedIDs bounds the examples in an alert, and the alerts about single keys.
 	maxListedIDs = 5

@@ -116,14 +116,25 @@ func (r *logRange) findTime(ctx context.Context, size uint64, isReached func(tim
 	return found, err
 }
 
-// scanEntries calls visit with each verified entry of the range, in order.
-func (r *logRange) scanEntries(ctx context.Context, visit func(index uint64, entry []byte) error) error {
-	return r.tree.ScanBundles(ctx, r.From, r.To, func(firstIndex uint64, entries [][]byte) error {
+// visitEntries calls visit with each verified entry of the range, in order. If followedNames has keys
+// or namespaces, it may leave out all but their requests.
+func (r *logRange) visitEntries(ctx context.Context, followedNames []string, visit func(index uint64, entry []byte) error) error {
+	visitBundle := func(firstIndex uint64, entries [][]byte) error {
 		for offset, entry := range entries {
 			if err := visit(firstIndex+uint64(offset), entry); err != nil {
 				return fmt.Errorf("entry %d: %w", firstIndex+uint64(offset), err)
 			}
 		}
 		return nil
-	})
+	}
+	if len(followedNames) > 0 {
+		search := &logclient.ChainSearch{Checkpoint: r.checkpoint, Names: followedNames, FirstIndex: r.From, ScanLength: r.To - r.From}
+		if entries, err := r.client.SearchChains(ctx, search); err == nil {
+			for i := 0; i < len(entries) && entries[i].Index < r.To && err == nil; i++ {
+				err = visitBundle(entries[i].Index, [][]byte{entries[i].Data})
+			}
+			return err
+		}
+	}
+	return r.tree.ScanBundles(ctx, r.From, r.To, visitBundle)
 }

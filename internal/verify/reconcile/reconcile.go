@@ -29,6 +29,9 @@ type Options struct {
 	// KeyIDs and SubmitterID restrict both sides, unless they are empty. KeyIDs may have PREFIX*.
 	KeyIDs      []string
 	SubmitterID string
+	// FollowsChains reads only the entries of KeyIDs, if that is cheaper than a scan of the range. It is off by default,
+	// because three parties must then be trusted that none is missing. See journal/readers-without-history.md.
+	FollowsChains bool
 	// ReceiptPaths are files or pipes, each of which is read once.
 	ReceiptPaths []string
 	// FindExpected is optional. It returns the message that was intended for the
@@ -125,7 +128,13 @@ func Run(ctx context.Context, client *logclient.Client, options Options, report 
 		}
 	}
 	c.summary.Range = log.Range
-	if err := log.scanEntries(ctx, c.addEntry); err != nil {
+	var followedNames []string
+	if options.FollowsChains {
+		followedNames = options.KeyIDs
+	} else {
+		c.summary.CancellationCount = new(uint64)
+	}
+	if err := log.visitEntries(ctx, followedNames, c.addEntry); err != nil {
 		return nil, err
 	}
 	if c.checksum != 0 {
@@ -260,8 +269,8 @@ func (c *comparison) addEntry(index uint64, data []byte) error {
 	entryType, _, err := receipt.ParseEntryHeader(data)
 	if entryType == receipt.TypeCancellation {
 		entry, err := receipt.ParseCancellationEntry(data)
-		if c.isSelected(entry.KeyID, entry.SubmitterID) {
-			c.summary.CancellationCount++
+		if c.summary.CancellationCount != nil && c.isSelected(entry.KeyID, entry.SubmitterID) {
+			*c.summary.CancellationCount++
 		}
 		return err
 	}

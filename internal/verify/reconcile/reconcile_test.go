@@ -88,7 +88,7 @@ func TestDayIsTotalledAndDifferencesAreListed(t *testing.T) {
 	assert.RequireNoError(t, json.Unmarshal([]byte(assert.RequireValue(f.runComparison(options, "json", receipts))), &report))
 	expected := Summary{
 		Range:        Range{Origin: f.Genesis.Origin, From: f.firstIndex + 300, To: f.firstIndex + 600, IsFinal: true},
-		RequestCount: 300, MissingCount: 1, OutsideCount: 2, InvalidCount: 1, RepeatedCount: 2,
+		RequestCount: 300, CancellationCount: new(uint64), MissingCount: 1, OutsideCount: 2, InvalidCount: 1, RepeatedCount: 2,
 		Totals: []Total{{"key-0", "EUR", 149, "223.50"}, {"key-1", "JPY", 150, "149999999999999999850"}},
 	}
 	if !reflect.DeepEqual(report.Summary, expected) || len(report.Differences) != 4 {
@@ -273,6 +273,49 @@ func TestReceiptIsNotCalledInvalidUnderAnOutdatedPolicy(t *testing.T) {
 		assert.CheckErrorText(t, err, "no URL has served /epochs/1")
 		if strings.Contains(output, kindInvalid) {
 			t.Errorf("output is %q, expected no %s", output, kindInvalid)
+		}
+	}
+}
+
+func TestChainsGiveTheReportOfTheScanWithoutReadingOtherEntries(t *testing.T) {
+	f := &fixture{Cluster: logtest.NewCluster(t), t: t}
+	log := f.NewLog()
+	log.AddEntries(f.ListNamespaceEntries(5)...)
+	log.AddDerivedKey("merchant-0")
+	log.AddDerivedKey("merchant-1")
+	var indexes []uint64
+	var stale *logtest.View
+	for i := range 12 {
+		stale = log.Publish()
+		indexes = append(indexes, log.AddRequest([]string{"merchant-0", "key-1", "merchant-1"}[i%3], fmt.Sprint("id-", i)))
+		for range 300 {
+			log.AddRequest("key-0", fmt.Sprint("filler-", log.GetSize()))
+		}
+	}
+	f.view = log.Publish()
+	hiding := log.Publish()
+	hiding.Keys = stale.Keys
+	receipts := string(f.view.CreateReceipt(indexes[4]).AppendJSON(nil)) + "\n"
+	for _, selection := range []Selection{{}, {From: indexes[1], To: &indexes[10]}} {
+		options := Options{Selection: selection, KeyIDs: []string{"key-1", "merchant-*", "merchant-1", "key-1"}}
+		f.Serve(protocol.AllParties, f.view)
+		expected := strings.Replace(assert.RequireValue(f.runComparison(options, "json", receipts)), `"cancellation_count":0`, `"cancellation_count":null`, 1)
+		if !strings.Contains(expected, `"id-9"`) || strings.Contains(expected, `"id-11"`) == (selection.To != nil) {
+			t.Fatalf("the scan of %+v reports %s", selection, expected)
+		}
+		options.FollowsChains = true
+		withoutBundles := logtest.RoutePrefix("/tile/entries/", http.NotFoundHandler(), f.view)
+		withoutHeads := logtest.RoutePrefix("/heads/", logtest.NewStatusHandler(http.StatusServiceUnavailable), f.view)
+		for name, handlers := range map[string][2]http.Handler{
+			"honest parties":             {withoutBundles, withoutBundles},
+			"two parties omit an entry":  {withoutBundles, logtest.RoutePrefix("/tile/entries/", http.NotFoundHandler(), hiding)},
+			"too few parties have heads": {withoutHeads, f.view},
+		} {
+			f.Serve(protocol.AllParties, handlers[0])
+			f.Serve(protocol.NewPartySet(1, 2), handlers[1])
+			if actual, err := f.runComparison(options, "json", receipts); err != nil || actual != expected {
+				t.Errorf("%s: got %s and error %v, expected %s", name, actual, err, expected)
+			}
 		}
 	}
 }

@@ -52,12 +52,13 @@ type Total struct {
 // Summary is the result of a comparison.
 type Summary struct {
 	Range
-	RequestCount      uint64 `json:"request_count"`
-	CancellationCount uint64 `json:"cancellation_count"`
-	MissingCount      uint64 `json:"entries_without_receipt"`
-	OutsideCount      uint64 `json:"receipts_outside_range"`
-	InvalidCount      uint64 `json:"invalid_receipts"`
-	RepeatedCount     uint64 `json:"repeated_receipts"`
+	RequestCount uint64 `json:"request_count"`
+	// CancellationCount is nil with Options.FollowsChains, because no chain has a cancellation.
+	CancellationCount *uint64 `json:"cancellation_count"`
+	MissingCount      uint64  `json:"entries_without_receipt"`
+	OutsideCount      uint64  `json:"receipts_outside_range"`
+	InvalidCount      uint64  `json:"invalid_receipts"`
+	RepeatedCount     uint64  `json:"repeated_receipts"`
 	// HasExpected is true if the log was compared with the intended payouts.
 	HasExpected     bool   `json:"has_expected"`
 	UnexpectedCount uint64 `json:"unexpected_payouts"`
@@ -178,7 +179,11 @@ func (r *tableReport) writeSummary(s *Summary) error {
 		fmt.Fprintf(&text, "%s\t%s\t%d\t%s\n", total.KeyID, cmp.Or(total.Currency, "no payout"), total.Count, total.Amount)
 	}
 	fmt.Fprintf(&text, "\nLog\t%s\nIndexes\tfrom %d, before %d\n", s.Origin, s.From, s.To)
-	fmt.Fprintf(&text, "Logged requests\t%d\nLogged cancellations\t%d\nEntries without a receipt\t%d\n", s.RequestCount, s.CancellationCount, s.MissingCount)
+	fmt.Fprintf(&text, "Logged requests\t%d\n", s.RequestCount)
+	if s.CancellationCount != nil {
+		fmt.Fprintf(&text, "Logged cancellations\t%d\n", *s.CancellationCount)
+	}
+	fmt.Fprintf(&text, "Entries without a receipt\t%d\n", s.MissingCount)
 	fmt.Fprintf(&text, "Receipts outside the range\t%d\nInvalid receipts\t%d\n", s.OutsideCount, s.InvalidCount)
 	fmt.Fprintf(&text, "Repeated receipts, counted once\t%d\nReceipts of other keys or submitters\t%d\n", s.RepeatedCount, s.ExcludedCount)
 	if s.HasExpected {
