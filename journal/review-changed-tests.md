@@ -94,3 +94,21 @@ Without that cluster, the earlier and the new scenario each passed once, with wo
 **Private payouts in the fault tests (c831267) are as strict.** They replace a quarter of the fresh requests, so a seed gives other messages, and a quarter fewer have random sizes.
 The benchmark, the limited links and the measured known bugs send none, and keep their workload. So no fault test measures the latency of private payouts.
 The history checker accepts `approval_required` only where a configured limit explains it, and a replaced party's cosignature only for a recorded replacement. The updated mutations were read, and not run.
+
+## The backlog beside obstructed transfers, and the paused S3 server
+
+These are the verdicts of a model that wrote neither change. Both changes are in e68c920. No person has reviewed them.
+
+**`obstruct-transfers` is as strict.** Its first round, its limits, its seed and both required events are unchanged, so it cannot pass without the attack. A later round only adds 4 MiB that the party must fetch, under the same history checker.
+
+- The attack is very likely in each later round, but no rule forces it. A peer's cost is its latency times its open requests, so a fetch with many requests reaches the slower servers too.
+  An instrumented copy repeated the round on two busy cores. All 10 rounds with the backlog had an event, with 2 to 7 delayed responses each. About ten rounds fit in the timeout.
+- Four times the round trip to the honest servers gave the same, 3 to 7 in each of 9 rounds. So that was not added.
+- The unchanged scenario passed four runs of four, in 16 to 18 s.
+- Two earlier weaknesses remain. The event does not name the requester, and `catch_up_ms` is that of the last round.
+
+**`TestS3` is as strict.** Its timeout and its assertion are unchanged. `wait4` reports a stop only when all threads have stopped, so the fault is now certain to precede the read.
+It reports each stop once, so a second `Pause` without a `Resume` would block. No test does that.
+
+`devnet.Process.Pause` had the same race, and now waits too. `backUpParties` copied a data directory right after the signal, and the upgrade tests then required that the party had not cosigned.
+The tests that follow a schedule use `StartPause`, which only sends the signal, so their timing is unchanged. The reviewing model wrote that change.
