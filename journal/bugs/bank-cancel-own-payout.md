@@ -22,5 +22,5 @@ failed the test of import boundaries, so it is passed in as a function.
 **Cost.** One more call after a conflict. An archived conflict needs an operator. A conflict with a key that is not granted still rests on the refusal
 of three parties, as relayed by the gateway.
 
-**Test.** `TestReissueTablePaysEachDebtOnce`, `TestLoggedMessageEqualsTheRowWithItsFields`, `TestOtherPayoutDiffersAfterNormalization`,
+**Test.** `TestProcedures/ReissueTablePaysEachDebtOnce`, `TestLoggedMessageEqualsTheRowWithItsFields`, `TestOtherPayoutDiffersAfterNormalization`,
 `TestUnreadMessageIsAConflictOnlyUnderAnotherKey`.

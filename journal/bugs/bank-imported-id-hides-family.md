@@ -27,4 +27,4 @@ keys' entries since the oldest of those payouts. In one measurement on two cores
 A false statement still pays twice. So does a replacement that was logged before its own first payout, which `custody sign` refuses and the decision table never prescribes;
 covering it would stop every bank with an import at its first run.
 
-**Tests.** The five tests of bank/unknownreplacements_test.go that expect an error failed without the fix. `TestModel` now imports such an ID, and `TestImportOfReplacementIDPaysEachDebtOnce` in `test/e2e` runs the commands.
+**Tests.** The five tests of bank/unknownreplacements_test.go that expect an error failed without the fix. `TestModel` now imports such an ID, and `TestProcedures/ImportOfReplacementIDPaysEachDebtOnce` in `test/e2e` runs the commands.

@@ -16,7 +16,7 @@ Exit code 3 for a missing `replaces` was rejected, since the fresh ID keeps `rep
 
 **Cost.** A thief who logs the real payee under a taken ID causes a question to the banks.
 
-**Test.** `TestLoggedPayoutPermitsOnlyASafeReissue`, and the case `other-family` of `TestReissueTablePaysEachDebtOnce`.
+**Test.** `TestLoggedPayoutPermitsOnlyASafeReissue`, and the case `other-family` of `TestProcedures/ReissueTablePaysEachDebtOnce`.
 
 **Another amount.** The first version of this fix also gave 1 for the same payee with another amount. That changed a documented exit code and a test of the release, for a payout that
 is provably another one. It gives 3 again, and the message and the decision table say that a payment to the same payee counts towards the debt.

@@ -19,4 +19,4 @@ rejection that five approvals overrule. That is no replicated state and no new m
 
 **Cost.** Without an answer of the replicas, the command takes 10 s longer, and up to 4 s more to look for later epochs. Each query of an undecided proposal counts in `custody_client_failures_total`.
 
-**Test.** `TestInspectReportsAnEarlierRejection` and `TestInspectReportsTheQuorumAfterARejection` in `test/e2e`, and those of `query_test.go` in `internal/operator/submit`.
+**Test.** `TestProcedures/InspectReportsAnEarlierRejection` and `TestProcedures/InspectReportsTheQuorumAfterARejection` in `test/e2e`, and those of `query_test.go` in `internal/operator/submit`.

@@ -13,4 +13,4 @@ instead, the table kept `replaces` after the first bank had refused the family, 
 
 **Cost.** None.
 
-**Test.** The cases `paid-here` and `unpaid-here` of `TestReissueTablePaysEachDebtOnce` in `test/e2e` follow the new steps. The fix is in the manual, so no test fails without it.
+**Test.** The cases `paid-here` and `unpaid-here` of `TestProcedures/ReissueTablePaysEachDebtOnce` in `test/e2e` follow the new steps. The fix is in the manual, so no test fails without it.

@@ -14,4 +14,4 @@ Status: fixed. Rank 1.
 
 **Cost.** If no submitter has the key, five operators must grant it.
 
-**Test.** `TestForeignMessagesLeaveEachDebtPaidOnce` in `test/e2e` follows the new steps, except for an archived message. The fixes are in the manual, so only its check of one error text fails without them.
+**Test.** `TestProcedures/ForeignMessagesLeaveEachDebtPaidOnce` in `test/e2e` follows the new steps, except for an archived message. The fixes are in the manual, so only its check of one error text fails without them.

@@ -14,4 +14,4 @@ that is already logged still gets its receipt. The table has a row for a rejecti
 
 **Cost.** A replacement that changes all three needs the option.
 
-**Tests.** `TestReplacementOfAnotherPayeesPayoutIsNotSent` failed without the fix. `TestForeignMessagesLeaveEachDebtPaidOnce` in `test/e2e` follows the new row.
+**Tests.** `TestReplacementOfAnotherPayeesPayoutIsNotSent` failed without the fix. `TestProcedures/ForeignMessagesLeaveEachDebtPaidOnce` in `test/e2e` follows the new row.

@@ -12,4 +12,4 @@ Status: fixed. Rank 2.
 
 **Cost.** None.
 
-**Test.** The case `foreign-family` of `TestReissueTablePaysEachDebtOnce`. The fix is in the manual, so no test fails without it.
+**Test.** The case `foreign-family` of `TestProcedures/ReissueTablePaysEachDebtOnce`. The fix is in the manual, so no test fails without it.

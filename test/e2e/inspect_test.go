@@ -25,8 +25,7 @@ func (p *platform) requirePrediction(proposal approvedProposal, expected string)
 	}
 }
 
-func TestInspectReportsAnEarlierRejection(t *testing.T) {
-	p := startPlatform(t)
+func checkInspectReportsAnEarlierRejection(t *testing.T, p *platform) {
 	ctx, cancel := context.WithTimeout(t.Context(), cluster.Timeout)
 	defer cancel()
 	freeze := createProposal(t, p.running, governance.FreezeKeys([]string{"later"}))
@@ -45,8 +44,7 @@ func TestInspectReportsAnEarlierRejection(t *testing.T) {
 }
 
 // A proposal that was rejected for widening with three approvals needs five, also once it narrows.
-func TestInspectReportsTheQuorumAfterARejection(t *testing.T) {
-	p := startPlatform(t)
+func checkInspectReportsTheQuorumAfterARejection(t *testing.T, p *platform) {
 	ctx, cancel := context.WithTimeout(t.Context(), cluster.Timeout)
 	defer cancel()
 	setLimit := func(maxAmount uint64) governance.Operation {

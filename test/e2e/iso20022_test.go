@@ -12,19 +12,18 @@ import (
 	"github.com/purlane/custody/test/assert"
 )
 
-// TestInitiationGoesThroughClusterAndLedger signs a pain.001 file, exports its batch, and replaces a payout that a pacs.004 file returns.
-func TestInitiationGoesThroughClusterAndLedger(t *testing.T) {
-	p := startPlatform(t)
-	p.runCommand([]int{0}, "bank", "set-keys", "--state", "ledger", "--keys", p.writeFile("keys.txt", []byte("key-0 debits "+isotest.DebtorIBAN+"\n")))
+// checkInitiationGoesThroughClusterAndLedger signs a pain.001 file, exports its batch, and replaces a payout that a pacs.004 file returns.
+func checkInitiationGoesThroughClusterAndLedger(t *testing.T, p *platform) {
+	p.runCommand([]int{0}, "bank", "set-keys", "--state", "ledger", "--keys", p.writeFile("keys.txt", []byte("key-1 debits "+isotest.DebtorIBAN+"\n")))
 	input := p.writeFile("run.xml", []byte(isotest.FormatInitiation("1012.50", isotest.FormatTransfer("run-1", "12.50"), isotest.FormatTransfer("run-2", "1000"))))
-	p.callGateway([]int{0}, "sign", "--key", "key-0", "--out", "run.receipts", input)
+	p.callGateway([]int{0}, "sign", "--key", "key-1", "--out", "run.receipts", input)
 	p.acceptReceipt("run.receipts", 0)
-	p.runCommand([]int{0}, "reconcile", "--policy", p.running.Manifest.PolicyFile, "--key", "key-0", "--expected", input, "--expected-key", "key-0", "run.receipts")
+	p.runCommand([]int{0}, "reconcile", "--policy", p.running.Manifest.PolicyFile, "--key", "key-1", "--expected", input, "--expected-key", "key-1", "run.receipts")
 
 	exported := p.runCommand([]int{0}, "bank", "export", "--state", "ledger", "--batch", "1").Stdout
 	isotest.CheckSchema(t, "pain.001.001.09", []byte(exported))
 	listRecords := func(name string) string {
-		return p.runCommand([]int{0}, "sign", "--dry-run", "--key", "key-0", name).Stdout
+		return p.runCommand([]int{0}, "sign", "--dry-run", "--key", "key-1", name).Stdout
 	}
 	batch := assert.RequireValue(os.ReadFile(filepath.Join(p.directory, "ledger", "batches", "1.jsonl")))
 	if before, after := listRecords(input), listRecords(p.writeFile("exported.xml", []byte(exported))); before != after || before != string(batch) {

@@ -45,7 +45,26 @@ func startPlatform(t *testing.T) *platform {
 
 func startPlatformWithOptions(t *testing.T, options devnet.Options) *platform {
 	cluster.RunInParallel(t)
-	running := cluster.Start(t, options)
+	return newPlatform(t, cluster.Start(t, options))
+}
+
+// TestProcedures runs each check with its own ledger, on one cluster. The first two
+// reconcile a key with the log, so they precede the other users of that key. The last sets a limit.
+func TestProcedures(t *testing.T) {
+	cluster.RunInParallel(t)
+	running := cluster.Start(t, devnet.Options{KeyCount: 2})
+	runCheck := func(name string, check func(*testing.T, *platform)) {
+		t.Run(name, func(t *testing.T) { check(t, newPlatform(t, running)) })
+	}
+	runCheck("ReissueTablePaysEachDebtOnce", checkReissueTablePaysEachDebtOnce)
+	runCheck("InitiationGoesThroughClusterAndLedger", checkInitiationGoesThroughClusterAndLedger)
+	runCheck("ImportOfReplacementIDPaysEachDebtOnce", checkImportOfReplacementIDPaysEachDebtOnce)
+	runCheck("ForeignMessagesLeaveEachDebtPaidOnce", checkForeignMessagesLeaveEachDebtPaidOnce)
+	runCheck("InspectReportsAnEarlierRejection", checkInspectReportsAnEarlierRejection)
+	runCheck("InspectReportsTheQuorumAfterARejection", checkInspectReportsTheQuorumAfterARejection)
+}
+
+func newPlatform(t *testing.T, running *cluster.Cluster) *platform {
 	p := &platform{T: t, running: running, directory: t.TempDir(), gatewayURL: running.Manifest.Gateway.URL}
 	p.runCommand([]int{0}, "bank", "init", "--state", "ledger", "--policy", running.Manifest.PolicyFile, "--bank", "BANKDEFF",
 		"--keys", p.writeFile("keys.txt", []byte("key-0\n")), "--no-earlier-payments")
@@ -143,8 +162,7 @@ func divertPayout(payout receipt.Payout) receipt.Payout {
 }
 
 // The reissue rules in docs/backend.md and docs/runbook.md that need no void.
-func TestReissueTablePaysEachDebtOnce(t *testing.T) {
-	p := startPlatform(t)
+func checkReissueTablePaysEachDebtOnce(t *testing.T, p *platform) {
 	p.addDebt("unsent", "A")
 	receiptNames := []string{}
 	for name, beneficiary := range map[string]string{"plain": "A", "decomposed": "Jose\u0301", "invisible": "A\u200b Ltd\u00ad"} {
@@ -253,9 +271,7 @@ func (p *platform) requireErrorText(result cluster.Result, expected string) {
 }
 
 // The reissue rules for a family or an ID that has a foreign message.
-func TestForeignMessagesLeaveEachDebtPaidOnce(t *testing.T) {
-	p := startPlatform(t)
-
+func checkForeignMessagesLeaveEachDebtPaidOnce(t *testing.T, p *platform) {
 	// A thief's replacement pays the payee a part of the debt.
 	debt := p.addDebt("underpaid", "A")
 	firstReceipt, first := p.signMessage(debt, nil)
@@ -300,8 +316,7 @@ func TestForeignMessagesLeaveEachDebtPaidOnce(t *testing.T) {
 }
 
 // A bank recovers with a list of the IDs that it has paid, which hides a replacement's family.
-func TestImportOfReplacementIDPaysEachDebtOnce(t *testing.T) {
-	p := startPlatform(t)
+func checkImportOfReplacementIDPaysEachDebtOnce(_ *testing.T, p *platform) {
 	unpaid, _ := p.signMessage(p.addDebt("unpaid", "A"), nil)
 	debt := p.addDebt("first", "A")
 	first, _ := p.signMessage(debt, nil)

@@ -37,6 +37,9 @@ type node struct {
 	history      []recordedBlock
 	signers      []*dkg.Participant
 	signedSize   uint64 // the entries that signers have observed
+	// checker has checked the first checkedSize entries.
+	checker     governance.Checker
+	checkedSize uint64
 }
 
 type recordedBlock struct {
@@ -188,11 +191,10 @@ func (n *node) submitRequests(requests ...request) *state.Outcome {
 // auditLog feeds the whole log to the auditor's checker, and returns its ledger.
 func (n *node) auditLog() *governance.Ledger {
 	n.t.Helper()
-	var checker governance.Checker
-	for index := range n.store.GetSize() {
-		if err := checker.CheckEntry(assert.RequireValue(n.store.ReadEntry(index))); err != nil {
-			n.t.Fatalf("entry %d: %v", index, err)
+	for ; n.checkedSize < n.store.GetSize(); n.checkedSize++ {
+		if err := n.checker.CheckEntry(assert.RequireValue(n.store.ReadEntry(n.checkedSize))); err != nil {
+			n.t.Fatalf("entry %d: %v", n.checkedSize, err)
 		}
 	}
-	return checker.GetLedger()
+	return n.checker.GetLedger()
 }
