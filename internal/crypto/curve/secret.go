@@ -45,12 +45,16 @@ func CopySecrets(source []edwards25519.Scalar) DeriveSecrets {
 	}
 }
 
+var firstUse sync.Once
+
 // ComputeWitnesses fills encodings with the Affine encoding of (s/8)·G for each
 // secret s, in constant time. It erases its temporaries, and the stack frames of
 // deriveSecrets, which it calls in the order of the indexes.
 func ComputeWitnesses(encodings []byte, deriveSecrets DeriveSecrets) {
 	w := acquireWorkspace()
 	defer releaseWorkspace(w)
+	// Building the tables can grow the stack, so their first use must precede any secret.
+	firstUse.Do(func() { w.eraseTemporaries(0) })
 	RunAndEraseStack(func() {
 		w.computeWitnesses(encodings, deriveSecrets)
 		w.eraseTemporaries(min(len(encodings)/AffineSize, maxInversionSize))
