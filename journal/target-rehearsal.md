@@ -17,9 +17,34 @@ One machine with 32 cores cannot answer this. The parties alone need 56 cores, a
 | 7 | A replica and a signer. The Byzantine proxy of party 4 shares that party's cores. |
 | 8 | Two `custody bench` processes, each a submitter with 25 SDK clients and 5,625 payouts/s in calls of 20. |
 | 2 | Two gateways, each with a `custody bench` that sends 2,500 single calls a second to `/v1/payouts`. |
-| 2 | `monitorload` with 5,000 monitors, each with its own connections and a pass every 10 s. |
+| 2 | Two `monitorload` processes with 2,500 monitors, each with its own connections and a pass every 10 s. |
 
 All load has `--private --uuids --derived-keys 1000000 --retries 0.01 --conflicts 0.001`. The links have an RTT of 30 ms, 0.1% loss each way and 1 Gbit/s for each machine.
 A local run at a twentieth of one submitter's rate checked the scripts first.
 
 ## Attempts
+
+The first two used `e8993d41`, with AVX-512 on every machine and an MTU of 60,000. Creating the million keys took 14 and 17 s. Neither attempt had a wrong answer.
+
+### 1. Forty seconds without a fault
+
+**The cluster refused 228,709 of 4,000,000 requests**, 95% of them in the first ten seconds. Afterwards the SDK clients had a p50 of 600 to 720 ms, and the gateways 400 to 670 ms.
+The hosts of one party and one client withheld 58 and 54% of their CPU time, so we replaced both machines. Monitors failed, because one process with 5,000 of them exceeds the limit of 20,000 file descriptors.
+
+### 2. 220 seconds with faults
+
+| From second | Faults | Misses | The SDK clients' highest p99 of a second |
+|--:|---|--:|---|
+| 0 | None at first. Party 4 was told to lie at second 31, but its proxy had run out of file descriptors, and first sent a bad share at second 132. | 0 | 900 to 1,916 ms |
+| 131 | The leader lost power. | **about 43%** | up to 8.5 s, among the answered |
+| 171 | Party 6 lost its disk. | **all** | |
+
+Two mistakes in our scripts kept both parties down. The leader's configuration had never been synchronized to its disk, and party 6 was started before its old process had released the port.
+So three parties were faulty from second 171, and the outage is expected.
+
+**The refusals from second 131 are a real miss**, since only two parties were faulty. Every receipt then needed a party whose host withheld 34% of its CPU time, and which was 77% busy. The others were 41 to 71% busy.
+
+The first 131 s show two more problems:
+
+- With 400 clients the p50 is about 600 ms. Four clients had [about 200 ms](four-cores.md) at the same rate, on half the cores.
+- The leader changed 22 times, although none had failed. The leader timeouts were 100 to 410 ms.

@@ -109,6 +109,8 @@ func configureParty(id protocol.PartyID, genesis *protocol.Membership, addresses
 		_, unusedKey, _ := ed25519.GenerateKey(nil) // It never fails.
 		plan := &devnet.PartyPlan{ID: id, Genesis: genesis, Directory: id.String(), Replica: replica}
 		proxy := byzantine.InsertProxy(plan, *basePort+devnet.PortCount, protocol.NewPartySet(id), unusedKey)
+		// Monitors reach the replica directly, since the proxy would need two file descriptors for each.
+		replica.PublicListenAddress, proxy.PublicListenAddress = proxy.PublicListenAddress, replica.PublicListenAddress
 		for _, submitter := range submitters {
 			proxy.OtherSubmitterKeys = append(proxy.OtherSubmitterKeys, submitter.Key)
 		}
