@@ -93,4 +93,4 @@ So `complete` still waits for one `stat` of each local file, in the background. 
 - Only SeaweedFS was tested, and without versioning or an object lock.
 - A lookup waits 1 s for archived messages, so that no coordinator suspects the party. With slower buckets it gets `archived`.
 - Anonymous readers can cause up to 48 concurrent requests to a party's bucket, which its provider charges for.
-- The inventory does not cover `log/tags/` and `log/kept/`. A read or the scrubber finds their loss, and the archive restores them.
+- The inventory did not cover `log/tags/` and `log/kept/` at first. Only the tags say which chunks are kept, so its first pass now reads them all: a calculated three hours for ten years.

@@ -164,3 +164,25 @@ func TestUnmountedArchiveCausesNoDamageReport(t *testing.T) {
 		t.Errorf("the read has error %v and has reported %d objects, expected ErrUnavailable and none", err, len(s.archive.suspects))
 	}
 }
+
+// No read precedes the status, and the store has no peers, so only the inventory can find the loss.
+func TestLostTagsOrKeptChunksEndCompleteness(t *testing.T) {
+	t.Parallel()
+	original := newAgedStore(t, getAgedChain())
+	for _, table := range []string{"log/tags", "log/kept"} {
+		t.Run(table, func(t *testing.T) {
+			s := original.copyStore(t)
+			s.reopen(nil)
+			s.runArchiver()
+			waitForCompleteness(t, s.Store, true)
+			assert.RequireNoError(t, os.RemoveAll(filepath.Join(s.directory, table)))
+			waitForCompleteness(t, s.Store, false)
+			requireDamageCount(t, s.Store, 1)
+			s.reopen(absentPeers{})
+			waitForCompleteness(t, s.Store, true)
+			s.reopen(nil)
+			assert.RequireNoError(t, s.scrubber.scrubRanges(skipThrottling))
+			requireDamageCount(t, s.Store, 0)
+		})
+	}
+}

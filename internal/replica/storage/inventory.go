@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// segmentsPerInventoryStep bounds the reads of one step to 3 MiB, plus the last segment of each table.
+	// segmentsPerInventoryStep bounds the reads of one step to 3 MiB, or 20 MiB for the kept chunks, plus the last segment of each table.
 	segmentsPerInventoryStep = 4
 	inventoryStepInterval    = 100 * time.Millisecond
 	inventoryPassInterval    = 10 * time.Second
@@ -128,7 +128,10 @@ func (v *inventory) examineSegments(pass *inventoryPass) {
 			pass.isRunning = false
 			return
 		}
-		if stamp := readFileStamp(v.getTable(segment.table).GetSegmentPath(segment.number)); stamp == (fileStamp{}) || stamp != v.verified[segment] {
+		stamp := readFileStamp(v.getTable(segment.table).GetSegmentPath(segment.number))
+		verifiedStamp, isVerified := v.verified[segment]
+		// Most segments of the kept chunks rightly have no file.
+		if !isVerified || stamp != verifiedStamp || stamp == (fileStamp{}) && segment.table != tableKeptChunks {
 			// Under load the last segments change between any two passes, which must still end in one step.
 			isFull := v.isSegmentFull(segment)
 			if isFull {
@@ -163,6 +166,10 @@ func (v *inventory) getTable(id TableID) *durable.Table {
 		return v.chain.blocks.table
 	case TableAttachments:
 		return v.log.attachments
+	case tableTags:
+		return v.log.tags
+	case tableKeptChunks:
+		return v.log.kept
 	default:
 		return v.log.tree.tables[id]
 	}
@@ -175,6 +182,10 @@ func (v *inventory) countTableRecords(id TableID) uint64 {
 		return v.chain.GetHeight() + 1
 	case TableAttachments:
 		return v.log.GetSize()
+	case tableTags:
+		return min(v.log.GetLeavingSize(), v.log.GetSize()) / entriesPerTagRecord
+	case tableKeptChunks:
+		return min(v.log.GetLeavingSize(), v.log.GetSize()) / v.limits.countSegmentEntries() * v.limits.logSegmentSize
 	default:
 		return countRecords(v.log.tree.head.Load().size, int(id))
 	}
@@ -186,7 +197,10 @@ func (v *inventory) isSegmentFull(segment segmentID) bool {
 
 // findSegmentFrom returns the first segment from first on that must hold a record.
 func (v *inventory) findSegmentFrom(first segmentID, archivedHeight uint64) (segment segmentID, found bool) {
-	for segment = first; segment.table <= TableBlocks; segment = (segmentID{table: segment.table + 1}) {
+	for segment = first; segment.table <= tableKeptChunks; segment = (segmentID{table: segment.table + 1}) {
+		if segment.table == tableIDLists {
+			continue
+		}
 		size := v.getTable(segment.table).GetSegmentSize()
 		number := segment.number * size
 		switch segment.table {
@@ -214,6 +228,10 @@ func (v *inventory) checkSegment(segment segmentID) error {
 		return v.checkChainSegment(segment.number)
 	case TableAttachments:
 		return v.checkAttachmentSegment(segment.number)
+	case tableTags:
+		return v.checkTagSegment(segment.number)
+	case tableKeptChunks:
+		return v.checkKeptSegment(segment.number)
 	default:
 		return v.checkLevelSegment(int(segment.table), segment.number)
 	}
