@@ -34,7 +34,7 @@ type conflictError struct{ requestID, difference string }
 
 func (e conflictError) Error() string {
 	return fmt.Sprintf("request_id %q is logged with another payout, so yours is not signed and never will be under this ID: %s\n"+
-		"if you did not issue the logged payout, the submitter's key or token is stolen: have its payouts voided, and give yours a fresh ID, "+
+		"if you did not issue the logged payout, the submitter's key or token is stolen: have its payouts voided, and give yours a new ID, "+
 		"unless you have already signed a replacement for it\nif the logged payout names your payee, what a bank pays for it counts towards the debt", e.requestID, e.difference)
 }
 
@@ -171,7 +171,7 @@ func reportSigned(request expectedRequest, signed *receipt.Receipt) error {
 		return conflictError{request.RequestID, difference}
 	case relation == payoutfile.RelationUndecided:
 		return fmt.Errorf("request_id %q is logged with a payout that is not the expected one, but may pay the same payee: %s\n"+
-			"a fresh ID or a replacement could pay twice, so issue neither before every bank that could pay the logged payout has refused or returned it; "+
+			"a new ID or a replacement could pay twice, so issue neither before every bank that could pay the logged payout has refused or returned it; "+
 			"`custody cancel --key %s`, without --expected, prints its receipt for `custody bank refuse`\n"+
 			"if you did not issue it, the submitter's key or token is stolen", request.RequestID, difference, signed.KeyID)
 	}

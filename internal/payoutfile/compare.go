@@ -44,7 +44,7 @@ type Relation int
 
 const (
 	// RelationUndecided means that the message may pay the row's payee, but is not the row's payout.
-	// A fresh ID could pay twice, and so could a replacement, which may be in another family or at another bank.
+	// A new ID could pay twice, and so could a replacement, which may be in another family or at another bank.
 	RelationUndecided Relation = iota
 	// RelationSame means that the message has the row's fields.
 	RelationSame

@@ -64,14 +64,14 @@ func TestPeopleApproveFiles(t *testing.T) {
 			checkSubstrings(t, approve(t, "ana", "--yes"), `25000.00 EUR  to "`+listedAccount+`", "Ada Lovelace"`, c.sum)
 			approve(t, "ben", "--yes")
 			result := p.newCommand(t, sign+"--approval ana.json --approval ana.json --out receipts "+c.file).Run(t)
-			checkSubstrings(t, result.Stderr, fmt.Sprintf("rows that need approval: %d;", c.largeCount), "--request-approval", "1 of the 2 approvals")
+			checkSubstrings(t, result.Stderr, fmt.Sprintf("rows with approval_required: %d\n", c.largeCount), "--request-approval", "1 of the 2 approvals")
 			p.newCommand(t, sign+"--approval ana.json --approval ben.json --out receipts "+c.file).RequireSuccess(t)
 			p.newCommand(t, "verify --payouts --policy policy.txt receipts").RequireSuccess(t)
 		})
 	}
 	t.Run("ApprovalOfAnotherFile", func(t *testing.T) {
 		p.writeFile(t, "other.csv", formatFile("other", 1, true))
-		p.newCommand(t, sign+"--approval ana.json --approval ben.json --out other-receipts other.csv").RequireFailure(t, "in none of the given approvals: 2;")
+		p.newCommand(t, sign+"--approval ana.json --approval ben.json --out other-receipts other.csv").RequireFailure(t, "in none of the given approvals: 2\n")
 	})
 	t.Run("RerunAfterExpiry", func(t *testing.T) {
 		p.newCommand(t, sign+"--request-approval request private.csv").RequireSuccess(t)

@@ -82,7 +82,7 @@ class CustodyClient:
         return self._lookups.submit_request(quote(request_id, safe=""), lambda receipt: self._check_answer(receipt, {"request_id": request_id}, "signature"))
 
     def cancel_request(self, request_id: str, key_id: str) -> Future[CancelResult]:
-        """Makes sure that an ID is never signed, unless it is logged already. Only a cancellation permits a fresh ID for the same debt."""
+        """Makes sure that an ID is never signed, unless it is logged already. Only a cancellation permits a new ID for the same debt."""
 
         def check_result(result: CancelResult) -> None:
             check_condition(len(result) == 1, "expected either a cancellation or a receipt")

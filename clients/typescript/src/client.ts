@@ -89,7 +89,7 @@ export class CustodyClient {
     return receipt;
   }
 
-  /** Makes sure that an ID is never signed, unless it is logged already. Only a cancellation permits a fresh ID for the same debt. */
+  /** Makes sure that an ID is never signed, unless it is logged already. Only a cancellation permits a new ID for the same debt. */
   async cancelRequest(requestID: string, keyID: string): Promise<CancelResult> {
     const result = await this.cancellations.submitRequest(JSON.stringify({ request_id: requestID, key_id: keyID }));
     if (result.receipt) await this.checkReceipt(result.receipt, requestID, !result.cancellation);

@@ -152,16 +152,3 @@ func (r *signingRun) attachApprovals(ctx context.Context, rows []*batchRow, requ
 	}
 	return nil
 }
-
-// adviseOnApprovals is empty if no row needs an approval.
-func (e *IncompleteError) adviseOnApprovals() (text string) {
-	if e.UnapprovedCount == 0 {
-		return ""
-	}
-	text = fmt.Sprintf("\nrows that need approval: %d; they keep their request IDs, so run this command with --request-approval REQUEST in place of --out, "+
-		"have each approver run `custody approve-payouts` on REQUEST, and sign the same file again with one --approval for each", e.UnapprovedCount)
-	if e.UncoveredCount > 0 {
-		text += fmt.Sprintf("\nrows that are in none of the given approvals: %d; the approvals are of another file, or the rows, the options or the gateway's blinding secret have changed since", e.UncoveredCount)
-	}
-	return text
-}

@@ -3,6 +3,7 @@ package signing
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/payoutfile"
@@ -48,38 +49,57 @@ type IncompleteError struct {
 	Outcome
 	// Refusals lists the rows whose last answer was a refusal.
 	Refusals payoutfile.RowErrors
-	// ConflictCount counts those with the code request_id_conflict.
-	ConflictCount int
-	// UnapprovedCount counts those with approval_required, and UncoveredCount those of them that the run's approvals lack.
-	UnapprovedCount, UncoveredCount int
 	// Cause says why the run stopped early, if it did.
 	Cause error
+
+	refusalCounts map[client.Code]int
+	// uncoveredCount counts the rows with approval_required that the run's approvals lack.
+	uncoveredCount int
+}
+
+// refusalHints says what to do about the rows with each code, in the order of the output.
+var refusalHints = []struct {
+	code client.Code
+	text string
+}{
+	{client.CodeRequestIDConflict, "Do not give these rows new request IDs: each ID is logged with another payout or spelling, which may pay the same payee.\n" +
+		"`custody cancel --expected FILE REQUEST_ID` shows the difference. Then follow \"A request ID conflict\" in docs/runbook.md."},
+	{client.CodeCancelled, "These request IDs can never be signed. Remove each row that you have withdrawn or already reissued.\n" +
+		"To pay any other, get its proof with `custody cancel`, give it a new request_id, and leave its replaces as it is."},
+	{client.CodeApprovalRequired, "Keep the request IDs, and run this command with --request-approval REQUEST in place of --out.\n" +
+		"Have each approver run `custody approve-payouts` on REQUEST. Then sign the same file again, with one --approval for each approver."},
+	{client.CodeLimitExceeded, "Keep the request IDs. Run the same command again once the daily total has room, or the operators have raised the limit."},
+	{client.CodeForbidden, "Keep the request IDs. Check each row's key_id, and then ask about the key's freeze, its grant or your token's scope."},
+	{client.CodeUnknownKey, "Keep the request IDs. Correct each row's key_id or create that key, and run the command again."},
+	{client.CodeInvalidRequest, "Keep the request IDs. Remove the cause that each row's error names, and run the command again."},
 }
 
 func (e *IncompleteError) countRefusal(row *batchRow) {
-	switch row.refusal.Code {
-	case client.CodeRequestIDConflict:
-		e.ConflictCount++
-	case client.CodeApprovalRequired:
-		e.UnapprovedCount++
-		if row.isUncovered {
-			e.UncoveredCount++
-		}
+	if e.refusalCounts == nil {
+		e.refusalCounts = make(map[client.Code]int)
+	}
+	e.refusalCounts[row.refusal.Code]++
+	if row.refusal.Code == client.CodeApprovalRequired && row.isUncovered {
+		e.uncoveredCount++
 	}
 }
 
 func (e *IncompleteError) Error() string {
-	text := "not every row has a receipt: " + e.String() + e.adviseOnApprovals()
-	if e.UnknownCount+e.UnsentCount > 0 {
-		text += "\nunknown rows may be signed: run the same command again to complete the file"
+	var text strings.Builder
+	text.WriteString("not every row has a receipt: " + e.String())
+	addHint := func(label string, rowCount int, hint string) {
+		if rowCount > 0 {
+			fmt.Fprintf(&text, "\n%s: %d\n  %s", label, rowCount, strings.ReplaceAll(hint, "\n", "\n  "))
+		}
 	}
-	if e.ConflictCount > 0 {
-		text += "\nthe ID of a row with request_id_conflict is logged with other bytes, which may be the same payout as a backend wrote it; " +
-			"`custody cancel --expected FILE REQUEST_ID` shows the difference, names the other spelling of a UUID, or returns its receipt; if you did not issue the logged payout, the submitter's key or token is stolen"
+	addHint("rows that are unknown or unsent", e.UnknownCount+e.UnsentCount,
+		"Keep the request IDs, because some of these rows may be signed. Run the same command again to complete the file.")
+	for _, hint := range refusalHints {
+		addHint("rows with "+string(hint.code), e.refusalCounts[hint.code], hint.text)
 	}
-	text += "\ngive a row a new request_id only after `custody cancel --expected FILE REQUEST_ID` has returned a cancellation, " +
-		"or has exited with 3 for a payout that does not name your payee; exit code 1 permits none"
-	return errors.Join(errors.New(text), e.Refusals.GetError(), e.Cause).Error()
+	addHint("rows that are in none of the given approvals", e.uncoveredCount,
+		"The approvals are of another file, or the rows, the options or the gateway's blinding secret have changed since.")
+	return errors.Join(errors.New(text.String()), e.Refusals.GetError(), e.Cause).Error()
 }
 
 // Unwrap returns Cause.

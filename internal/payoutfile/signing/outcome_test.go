@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -50,6 +51,28 @@ func TestOutcomeDependsOnEveryAttempt(t *testing.T) {
 		}}
 		_, err := SignFile(ctx, f.Options)
 		checkOutcome(t, err, expected)
+	}
+}
+
+func TestHintIsSpecificToTheRefusal(t *testing.T) {
+	for code, expected := range map[client.Code]string{
+		client.CodeRequestIDConflict: "Do not give these rows new request IDs",
+		client.CodeCancelled:         "leave its replaces as it is",
+		client.CodeApprovalRequired:  "--request-approval",
+		client.CodeLimitExceeded:     "raised the limit",
+		client.CodeForbidden:         "freeze",
+		client.CodeUnknownKey:        "create that key",
+		client.CodeInvalidRequest:    "Remove the cause",
+	} {
+		err := newFixture(t, 3).signFile(failRequests(code, "0", "2"))
+		assert.CheckErrorText(t, err, "\nrows with "+string(code)+": 2\n")
+		assert.CheckErrorText(t, err, expected)
+		if hintCount := strings.Count(err.Error(), "\nrows "); hintCount != 1 {
+			t.Errorf("error for %s has %d hints, expected 1: %v", code, hintCount, err)
+		}
+		if advisesNewID := strings.Contains(err.Error(), "give it a new request_id"); advisesNewID != (code == client.CodeCancelled) {
+			t.Errorf("error for %s advises a new ID: %t, expected that only for a cancelled ID: %v", code, advisesNewID, err)
+		}
 	}
 }
 

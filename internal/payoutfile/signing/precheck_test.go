@@ -163,7 +163,7 @@ func TestConflictNamesTheComparison(t *testing.T) {
 }
 
 func TestConflictPermitsANewIDOnlyAsTheDecisionTableDoes(t *testing.T) {
-	assert.CheckErrorText(t, newFixture(t, 1).signFile(failRequests(client.CodeRequestIDConflict, "0")), "exit code 1 permits none")
+	assert.CheckErrorText(t, newFixture(t, 1).signFile(failRequests(client.CodeRequestIDConflict, "0")), "Do not give these rows new request IDs")
 }
 
 func TestVoidRowIsReportedAndKeepsItsReceipt(t *testing.T) {
