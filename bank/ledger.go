@@ -6,11 +6,15 @@
 //	ledger, err := bank.Open("ledger")
 //	...
 //	defer ledger.Close()
-//	result, err := ledger.Accept(ctx, receipts, bank.AcceptOptions{LastBatch: lastTaken})
+//	result, err := ledger.Accept(ctx, receipts, bank.AcceptOptions{LastBatch: lastBooked, HistoryHash: lastHash})
 //	...
 //	for _, batch := range result.Batches {
-//		// Book batch.Path and store batch.Number, in one transaction.
+//		// Book batch.Path, and store batch.Number and ledger.GetHistoryHash(batch.Number),
+//		// in one transaction.
 //	}
+//
+// lastBooked and lastHash must come from the payment system, never from the ledger. They stop
+// a ledger that was restored from an old backup, which would pay again.
 package bank
 
 import (

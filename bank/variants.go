@@ -10,6 +10,11 @@ import (
 
 // An export can change the letter case of an ID, drop its leading zeros or add fields to it.
 // The result is a valid ID too, so only the log tells whether an imported line means itself.
+//
+// A payout that matches a changed line counts as accepted earlier. It is rejected instead, so that a
+// return permits a replacement, if the match is uncertain: only one field of the line matches, the
+// payout was logged after init, the line was itself logged as an ID after init, or the ledger is a
+// successor, which does not know when its import was written.
 
 func normalizeID(requestID string) string { return strings.TrimLeft(strings.ToLower(requestID), "0") }
 

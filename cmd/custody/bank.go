@@ -31,7 +31,7 @@ type ledgerFlags struct {
 }
 
 type keyListFlags struct {
-	Keys      string   `required:"" placeholder:"FILE" help:"The bank's keys. Each line is KEYS [sole FROM [UNTIL]], with a key ID or a range such as key-{0..99}, and RFC 3339 times."`
+	Keys      string   `required:"" placeholder:"FILE" help:"The bank's keys. Each line is KEYS [sole FROM [UNTIL]] [debits ACCOUNT], with a key ID, a range such as key-{0..99} or a namespace such as merchant-*, and RFC 3339 times."`
 	OtherKeys []string `sep:"none" placeholder:"FILE" help:"The key list of another bank that has or had one of these keys. The command fails if their sole periods overlap. Repeatable."`
 }
 

@@ -6,7 +6,8 @@ info:
     Signs payout messages with threshold keys. A receipt is the only
     acknowledgement. After `unavailable`, or after no response, the outcome is
     unknown: retry with the same request ID, key and message. Issue a payout under a
-    new ID only after /v1/cancel has returned a cancellation. A body has at most
+    new ID only after /v1/cancel has returned a cancellation, or as a replacement
+    that names the signed first payout in `replaces`. A body has at most
     64 MiB, and a call is answered within 10 seconds of the end of its body.
 security:
   - token: []
@@ -182,8 +183,9 @@ paths:
       operationId: cancel
       summary: Make sure that a request ID is never signed, or get its receipt
       description: >-
-        Repeating the call returns a proof of the same log entry. Always send the message.
-        Without it, the receipt can be that of another message under the same ID.
+        Repeating the call returns a proof of the same log entry. Send the message if you built it.
+        Without it, the receipt can be that of another message under the same ID. For a private
+        payout, omit the message, and send the payout again if the answer is a receipt.
       requestBody:
         required: true
         content:
