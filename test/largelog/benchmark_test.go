@@ -240,7 +240,7 @@ func waitForState(b *testing.B, unit string, start time.Time, check func() error
 
 // BenchmarkRejoin wipes a party under load, while two of its peers send false stored data. Two
 // other parties are killed as soon as it counts, so each later answer needs it. The load is then mixed with old IDs,
-// and then fresh until the party is complete.
+// and then fresh until after the party is complete.
 func BenchmarkRejoin(b *testing.B) {
 	var forger storeForger
 	forger.isEnabled.Store(true)
@@ -279,6 +279,9 @@ func BenchmarkRejoin(b *testing.B) {
 	sendFreshRequests(b.Context(), b, "five-", running, sdk, *loadDuration)
 	if backfill.Err() == nil {
 		sendFreshRequests(backfill, b, "backfill-", running, sdk, time.Hour)
+	}
+	if *awaitsBackfill {
+		sendFreshRequests(b.Context(), b, "complete-", running, sdk, *loadDuration)
 	}
 	running.StartParties(b, killedParties)
 	running.WaitForParties(b, killedParties)

@@ -74,7 +74,9 @@ func (h *joinerHistory) checkJoiner(t *testing.T, firstNumber uint64, restore fu
 	cluster.WaitUntil(t, "the gate for restarts", func() error {
 		return h.checkStatusText(t, "party-7: asks its peers about old request IDs", "7 of 7", "Planned work must wait for party-7, except for restarts and upgrades.")
 	})
+	h.checkScatteredRetries(t, firstNumber+200)
 	h.KillParties(killedParties)
+	h.checkScatteredRetries(t, firstNumber+400)
 	h.checkOldIDs(t, firstNumber)
 
 	// The replay needs the answers and the old chunks again.
@@ -123,6 +125,28 @@ func (h *joinerHistory) checkStatusText(t *testing.T, expected ...string) error 
 		}
 	}
 	return nil
+}
+
+// checkScatteredRetries sends one batch with more chunks than the joiner fetches at a time, and one fresh request.
+func (h *joinerHistory) checkScatteredRetries(t *testing.T, firstNumber uint64) {
+	const retryCount = storage.MaxHoldChunkCount + 50
+	requests, salts := []client.Request{cluster.NewRequest(0)}, [][]byte{nil}
+	for i := range uint64(retryCount) {
+		request, salt := h.BuildRequest(firstNumber + i*(joinerRequestCount/(retryCount+1)))
+		requests, salts = append(requests, request), append(salts, salt[:])
+	}
+	cluster.WaitUntil(t, "receipts for scattered retries", func() error {
+		results, err := h.Client.SignBatch(t.Context(), requests)
+		for i, result := range results {
+			if result.Err != nil {
+				return result.Err
+			}
+			if i > 0 && !bytes.Equal(result.Receipt.Salt, salts[i]) {
+				t.Fatalf("the retry of %q has salt %x, expected the logged %x", requests[i].RequestID, result.Receipt.Salt, salts[i])
+			}
+		}
+		return err
+	})
 }
 
 // checkOldIDs uses the oldest IDs in each way, and one fresh ID twice.

@@ -564,7 +564,7 @@ func (x *OpeningQuery) GetRequestId() string {
 type StoreResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Snapshots []*SnapshotOffer       `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
-	// Records of the log, or a piece of a snapshot: a Zstandard frame with each
+	// Records of the log, or a piece of a snapshot: Zstandard frames with each
 	// record as length (4) and bytes. The server chooses how much to send.
 	Records []byte `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
 	// The index of an opening's entry, or why there is no opening.

@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -32,10 +33,15 @@ func (p exportingPeers) FetchRecords(_ context.Context, requested RecordRange, v
 	return records, verify(records)
 }
 
-// BenchmarkArchive archives eight segments of requests with random UUIDs in a directory. It then restores the
+var (
+	archivedSegmentCount = flag.Uint64("segments", 8, "the segments of 2^20 entries in BenchmarkArchive")
+	restoresFromChunks   = flag.Bool("chunks", true, "BenchmarkArchive also restores from the chunks")
+)
+
+// BenchmarkArchive archives segments of requests with random UUIDs in a directory. It then restores the
 // index of a store with an empty disk: alternately from the ID lists, and from the chunks of a peer in this process.
 func BenchmarkArchive(b *testing.B) {
-	const entryCount = 8 * SegmentSize * fanOut
+	entryCount := *archivedSegmentCount * SegmentSize * fanOut
 	archiveDirectory, logger := b.TempDir(), slog.New(slog.DiscardHandler)
 	archive := &ArchiveOptions{Bucket: bucket.NewDirectory(archiveDirectory, 0), Secret: []byte("secret"), LocalRetention: time.Hour}
 	assert.RequireValue(InitializeArchive(b.Context(), archive.Bucket, testOwner))
@@ -50,19 +56,21 @@ func BenchmarkArchive(b *testing.B) {
 	if source.GetLeavingSize() != entryCount {
 		b.Fatalf("%d entries are leaving, expected %d", source.GetLeavingSize(), entryCount)
 	}
-	b.Logf("upload, read-back and tags: %.0f entries/s", entryCount/time.Since(start).Seconds())
+	b.Logf("upload, read-back and tags: %.0f entries/s", float64(entryCount)/time.Since(start).Seconds())
 	for name, directory := range map[string]string{"archived chunks": archiveDirectory + "/log/level-0", "ID lists": archiveDirectory + "/ids", "tags": source.directory + "/log/tags"} {
 		var byteCount int64
 		for _, size := range listFileSizes(b, directory, ".segment") {
 			byteCount += size
 		}
-		b.Logf("%s: %.1f bytes an entry", name, float64(byteCount)/entryCount)
+		b.Logf("%s: %.1f bytes an entry", name, float64(byteCount)/float64(entryCount))
 	}
 
 	for i := range 6 {
 		options, directory := Options{Owner: testOwner, Peers: exportingPeers{source: source}, Logger: logger}, b.TempDir()
 		if i%2 == 0 {
 			options.Archive = archive
+		} else if !*restoresFromChunks {
+			continue
 		}
 		assert.RequireNoError(b, durable.CreateDirectory(filepath.Join(directory, snapshotDirectory)))
 		installSnapshotOf(b, source, 1, directory)
@@ -70,7 +78,7 @@ func BenchmarkArchive(b *testing.B) {
 		store := assert.RequireValue(OpenWithPeers(b.Context(), directory, options))
 		assert.RequireNoError(b, store.Start())
 		<-store.GetIndexCompleted()
-		b.Logf("restore with ID lists %t: %.0f entries/s", store.GetLeavingSize() > 0, entryCount/time.Since(start).Seconds())
+		b.Logf("restore with ID lists %t: %.0f entries/s", store.GetLeavingSize() > 0, float64(entryCount)/time.Since(start).Seconds())
 		assert.RequireNoError(b, errors.Join(store.Close(), os.RemoveAll(directory)))
 	}
 }

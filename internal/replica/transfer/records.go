@@ -93,10 +93,13 @@ func getRecords(response *wire.StoreResponse, requested storage.RecordRange) ([]
 	return response.Frames, nil
 }
 
+// compressorCount goroutines compress the pieces of a large response, because a peer's requests are answered one at a time.
+const compressorCount = 4
+
 // The constructors fail only for invalid options.
 var (
 	getCompressor = sync.OnceValue(func() *zstd.Encoder {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(compressorCount), zstd.WithWindowSize(minResponseBytes))
 		return encoder
 	})
 	getDecompressor = sync.OnceValue(func() *zstd.Decoder {
@@ -112,7 +115,13 @@ func EncodeRecords(records [][]byte) []byte {
 	for _, record := range records {
 		plain = append(binary.BigEndian.AppendUint32(plain, uint32(len(record))), record...)
 	}
-	return getCompressor().EncodeAll(plain, make([]byte, 0, byteCount))
+	frames := slices.Collect(slices.Chunk(plain, max(byteCount/compressorCount+1, minResponseBytes)))
+	var compressors sync.WaitGroup
+	for i, piece := range frames {
+		compressors.Go(func() { frames[i] = getCompressor().EncodeAll(piece, make([]byte, 0, len(piece))) })
+	}
+	compressors.Wait()
+	return slices.Concat(frames...)
 }
 
 // DecodeRecords reverses EncodeRecords, for at most maxCount records.

@@ -3,6 +3,7 @@ package transfer
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -65,6 +66,19 @@ func TestServerAnswersInvalidRequestsWithNothing(t *testing.T) {
 	_, err := client.FetchRecords(t.Context(), storage.RecordRange{Table: storage.TableBlocks, First: 5, Count: 1}, nil)
 	if !errors.Is(err, ErrUnavailable) {
 		t.Fatalf("a fetch of a block that nobody has returned %v, expected %v", err, ErrUnavailable)
+	}
+}
+
+func TestRecordsSurviveCompressionInPieces(t *testing.T) {
+	var records [][]byte
+	for number := range 3000 {
+		records = append(records, bytes.Repeat([]byte{byte(number), byte(number >> 8)}, number%700))
+	}
+	for _, count := range []int{0, 1, 500, len(records)} {
+		decoded, err := DecodeRecords(EncodeRecords(records[:count]), uint64(count))
+		if err != nil || !slices.EqualFunc(decoded, records[:count], bytes.Equal) {
+			t.Errorf("%d records are decoded as %d other ones, with error %v", count, len(decoded), err)
+		}
 	}
 }
 
