@@ -65,6 +65,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Several clients on one cluster](several-clients.md)
 - [One base latency, and overload on slow links](admission-window.md)
 - [The parties grant credits](credits.md)
+- [One rule for the credit window](credit-rule.md)
 - [Speed and overload of the clients](client-speed.md)
 - [The gateway, verification and reconciliation](gateway-speed.md)
 - [Callers that time out and retry](gateway-retries.md)

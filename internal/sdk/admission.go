@@ -242,7 +242,11 @@ func (a *admission) measureGrowth(now time.Time, class callClass) {
 	}
 }
 
-func (a *admission) isGrowing(queue *waitQueue) bool { return queue.getGrowth() > a.grant.Limit/4 }
+// isGrowing allows for the gaps between bursts of answers. They are longer while the backlog of a stall drains, whose
+// oldest calls must not be overtaken for so little.
+func (a *admission) isGrowing(queue *waitQueue) bool {
+	return queue.getGrowth() > max(a.grant.Limit/4, (queue.load.getCost()-queue.excess)/12)
+}
 
 // isOverloaded reports whether queue has grown for overloadDuration, or has refused a call for overload within that
 // time. Within overloadMemory, any growth continues the overload.

@@ -18,11 +18,20 @@ const (
 	// The gap grows from busyGap to maxGap only while calls keep arriving. A fixed number
 	// of callers that all wait would only lose throughput.
 	maxGap = 36 * time.Millisecond
+	// maxGapJitter spreads the envelopes of all clients over the whole granted gap within four rounds.
+	maxGapJitter = 0.25
 )
 
 // An envelope may take 1/grantDivisor of the client's grant, which lasts for about half a second. So its
 // work takes about as long as maxGap, and the envelopes in flight overlap in the cluster's pipeline.
 const grantDivisor = 16
+
+// At saturated parties, an envelope that is not full waits for up to maxSaturatedGap while the
+// own cost of the envelopes in flight takes more than 1/envelopeCostDivisor of the grant.
+const (
+	envelopeCostDivisor = 5
+	maxSaturatedGap     = 250 * time.Millisecond
+)
 
 var (
 	// baseEnvelopeLoad fits an envelope with any grant. Its byteCount holds for larger ones too,
@@ -53,6 +62,9 @@ type batcher struct {
 	// The last envelope had the items of lastCallCount calls.
 	lastSentAt    time.Time
 	lastCallCount int
+	// jitter is a random fraction of maxGapJitter, by which this client shortens the granted gap. Clients that
+	// start together would otherwise keep sending together, and each round of their envelopes would form a queue.
+	jitter float64
 }
 
 // addCall lets a call that fits one envelope share it with other calls.
@@ -85,9 +97,12 @@ func (b *batcher) takeEnvelopes(now time.Time, grant credit.Grant) (envelopes []
 // computeGap returns the least time from the last envelope to the next one that is not full.
 func (b *batcher) computeGap(grant credit.Grant) time.Duration {
 	gap := time.Duration(max(b.lastCallCount, b.inFlightCount)) * gapStep
-	baseGap := min(gap, busyGap) + grant.EnvelopeGap
+	baseGap := min(gap, busyGap) + time.Duration((1-b.jitter*maxGapJitter)*float64(grant.EnvelopeGap))
 	if grant.IsSaturated {
-		// The calls have already waited for credits, and the parties extend the gap if their processors are the cause.
+		// Credits are scarce and return in small amounts, so a short gap would spend them on envelopes instead of requests.
+		if float64((b.inFlightCount-1)*credit.EnvelopeCost) > grant.Limit/envelopeCostDivisor {
+			return max(baseGap, maxSaturatedGap)
+		}
 		return baseGap
 	}
 	arrivalGap := b.lastAddedAt.Sub(b.lastSentAt) + gapStep

@@ -63,6 +63,15 @@ func TestSaturationEndsTheExtensionOfTheGap(t *testing.T) {
 	}
 }
 
+func TestEnvelopesTakeLittleOfASaturatedGrant(t *testing.T) {
+	b := batcher{inFlightCount: 10}
+	for limit, expected := range map[float64]time.Duration{500: maxSaturatedGap, 5000: busyGap} {
+		if gap := b.computeGap(credit.Grant{Limit: limit, IsSaturated: true}); gap != expected {
+			t.Errorf("a limit of %g gave a gap of %s, expected %s", limit, gap, expected)
+		}
+	}
+}
+
 func TestEnvelopesGrowWithTheGrant(t *testing.T) {
 	for limit, expectedCount := range map[float64]int{0: 512, 8000: 512, 16_000: 1000, 1e6: 2048} {
 		var b batcher

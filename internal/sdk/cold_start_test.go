@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/purlane/custody/test/suite"
+	"github.com/purlane/custody/internal/network/credit"
 )
 
 // measureColdStart returns the p99 of the first second of one client's load, at 80% of the capacity.
@@ -32,11 +32,24 @@ func TestColdStartWithDelayedPingsKeepsLatency(t *testing.T) {
 	if p99 := measureColdStart(t, 0); p99 > maxP99-linkDelay {
 		t.Fatalf("the first second has a p99 of %v without a link delay, expected at most %v", p99, maxP99-linkDelay)
 	}
-	p99 := measureColdStart(t, linkDelay)
-	suite.ExpectFailure(t, suite.KnownBug{Name: "cold-start-on-slow-links"}, func() error {
-		if p99 > maxP99 {
-			return fmt.Errorf("the first second has a p99 of %v with a link delay of %v, expected at most %v", p99, linkDelay, maxP99)
+	for _, delay := range []time.Duration{linkDelay, 3 * linkDelay} {
+		if p99 := measureColdStart(t, delay); p99 > maxP99 {
+			t.Errorf("the first second has a p99 of %v with a link delay of %v, expected at most %v", p99, delay, maxP99)
 		}
-		return nil
-	})
+	}
+}
+
+// The delays are those of parties that are about half busy.
+func TestManyClientsStartAtTheTargetRateWithoutRefusal(t *testing.T) {
+	const clientCount, submitterCount, rate, capacity = 400, 16, 100_000, 160_000
+	m := newQueueModel(0)
+	for i := range clientCount {
+		m.addClient(fmt.Sprint("submitter-", i%submitterCount)).arrivals[classWrite] = float64(i % callLoad.requestCount)
+	}
+	m.envelopeCost, m.signingDelay, m.linkDelay, m.intakeDuration = credit.EnvelopeCost, 100*time.Millisecond, 20*time.Millisecond, 2*time.Millisecond
+	m.runLoad(time.Second, capacity)
+	m.runWrites(4*time.Second, rate, capacity)
+	requireNoRefusal(t, m, 2*time.Second-1)
+	m.runLoad(3*time.Second, capacity)
+	requireNoRefusal(t, m, 850*time.Millisecond)
 }

@@ -66,6 +66,10 @@ type connections struct {
 	// when each of them last was not.
 	wasResponsive protocol.PartySet
 	absentAt      [protocol.PartyCount]time.Time
+	// responsiveAt is when each party last was responsive.
+	responsiveAt [protocol.PartyCount]time.Time
+	// longAbsenceAt is when a party last had been absent for maxAnswerGap.
+	longAbsenceAt time.Time
 }
 
 type partyClasses struct {
@@ -193,16 +197,25 @@ func (c *connections) classifyParties(now time.Time) partyClasses {
 	return classes
 }
 
-// trackAbsences returns the unsteady parties. It requires the mutex.
+// trackAbsences returns the unsteady parties. There are none unless a party has lately been absent for maxAnswerGap: a shorter
+// silence leaves nothing to catch up on, and is common on an overloaded host. It requires the mutex.
 func (c *connections) trackAbsences(now time.Time, responsive protocol.PartySet) (unsteady protocol.PartySet) {
 	c.wasResponsive |= responsive
 	for _, id := range c.wasResponsive.ListMembers() {
-		if !responsive.Contains(id) {
+		if responsive.Contains(id) {
+			c.responsiveAt[id-1] = now
+		} else {
 			c.absentAt[id-1] = now
+		}
+		if now.Sub(c.responsiveAt[id-1]) >= maxAnswerGap {
+			c.longAbsenceAt = now
 		}
 		if now.Sub(c.absentAt[id-1]) < health.ResponseTimeout {
 			unsteady = unsteady.With(id)
 		}
+	}
+	if now.Sub(c.longAbsenceAt) >= health.ResponseTimeout {
+		return 0
 	}
 	return unsteady
 }

@@ -82,6 +82,19 @@ func TestPartyIsUnsteadyForAWhileAfterItsReturn(t *testing.T) {
 	}
 }
 
+func TestBriefSilencesMakeNoPartyUnsteady(t *testing.T) {
+	now := time.Unix(1000, 0)
+	var c connections
+	c.trackAbsences(now, protocol.AllParties)
+	for step := range 100 {
+		now = now.Add(maxAnswerGap / 2)
+		silent := protocol.PartyID(step%protocol.PartyCount + 1)
+		if unsteady := c.trackAbsences(now, protocol.AllParties.Without(silent)); unsteady != 0 {
+			t.Fatalf("got %s at step %d, expected no unsteady party", unsteady, step)
+		}
+	}
+}
+
 func TestClusterStateNeedsFivePartiesAndIgnoresTwo(t *testing.T) {
 	honest := clusterState{credit.Grant{Limit: 5000}, 9000}
 	for _, falsified := range []clusterState{{}, {credit.Grant{Limit: 1e9, EnvelopeGap: time.Second, IsSaturated: true}, 1e9}} {

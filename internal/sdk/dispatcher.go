@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -102,7 +103,7 @@ func newDispatcher(engine *Engine) *dispatcher {
 	d.cluster.Store(new(clusterState))
 	d.admission.maxWait = engine.config.CallTimeout - signingAllowance
 	for _, kind := range []protocol.EnvelopeKind{protocol.KindRequests, protocol.KindCancellations, protocol.KindLookups, protocol.KindAllowances, protocol.KindKeys} {
-		d.batchers[kind] = new(batcher)
+		d.batchers[kind] = &batcher{jitter: rand.Float64()}
 	}
 	return d
 }

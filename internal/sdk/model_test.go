@@ -2,6 +2,7 @@ package sdk
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -31,13 +32,17 @@ type queueModel struct {
 	roundTrip, baseLatency time.Duration
 	// linkDelay is the Demand.LinkDelay that each client states. It delays no envelope.
 	linkDelay time.Duration
+	// intakeDuration is what the party measures for each envelope. It delays none either.
+	intakeDuration time.Duration
+	// signingDelay follows each commit whatever the load is, as retransmissions do.
+	signingDelay time.Duration
 	// readDelay is what the read of the messages and the late signing add to the latency of a lookup.
 	readDelay time.Duration
 	// readCost is the capacity that a read takes, in writes. envelopeCost is that of an envelope.
 	readCost, envelopeCost  int
 	hasQuorum, isRecovering bool
 	// These hold the envelopes of the stages, oldest first. Only lookups are in reading.
-	committing, reading, queued []*modelEnvelope
+	committing, reading, signing, queued []*modelEnvelope
 	// spareWork is the unused capacity of the current step, in requests.
 	spareWork float64
 	// The results leave out the calls that arrived before countedFrom.
@@ -85,6 +90,10 @@ func newQueueModel(clientCount int) *queueModel {
 
 func (m *queueModel) addClient(submitterID string) *modelClient {
 	added := &modelClient{admission: admission{maxWait: 7 * time.Second}, account: m.window.AddClient(submitterID)}
+	for class := range classCount {
+		// Multiples of the golden ratio are spread evenly over the fractions.
+		added.batchers[class].jitter = math.Mod(float64(len(m.clients))*math.Phi, 1)
+	}
 	m.clients = append(m.clients, added)
 	return added
 }
@@ -127,9 +136,12 @@ func (m *queueModel) commitEnvelopes() {
 		case m.readDelay > 0 && committed.items[0].call.getClass() == classRead:
 			m.reading = append(m.reading, committed)
 		default:
-			m.queued = append(m.queued, committed)
+			m.signing = append(m.signing, committed)
 		}
 		m.committing = m.committing[1:]
+	}
+	for len(m.signing) > 0 && m.now.Sub(m.signing[0].sentAt) >= m.baseLatency+m.signingDelay {
+		m.queued, m.signing = append(m.queued, m.signing[0]), m.signing[1:]
 	}
 	for len(m.reading) > 0 && m.now.Sub(m.reading[0].sentAt) >= m.baseLatency+m.readDelay {
 		m.queued, m.reading = append(m.queued, m.reading[0]), m.reading[1:]
@@ -223,7 +235,7 @@ func (m *queueModel) sendEnvelopes(client *modelClient) {
 		for _, items := range envelopes {
 			size := measureItems(items)
 			ticket := client.account.OpenTicket(m.now, size.requestCount, size.byteCount+size.responseByteCount)
-			ticket.MarkSubmitted(m.now, 0)
+			ticket.MarkSubmitted(m.now, m.intakeDuration)
 			m.committing = append(m.committing, &modelEnvelope{client, items, m.now, ticket})
 			client.admission.envelopeCount++
 			m.envelopeCount++

@@ -3,6 +3,8 @@ package sdk
 import (
 	"testing"
 	"time"
+
+	"github.com/purlane/custody/internal/network/credit"
 )
 
 // The tests of this file have clusters with spare capacity, whose commits take up to 2 s.
@@ -45,4 +47,14 @@ func TestReadsBesideSlowCommitsNeitherStarveNorDelayWrites(t *testing.T) {
 		}
 		requireNoRefusal(t, m, 600*time.Millisecond, readRate)
 	}
+}
+
+// Retransmissions delay the pings, the commits and the signing at any load, so a smaller grant would shorten none of them.
+func TestPacketLossCausesNoRefusalOfASmallLoad(t *testing.T) {
+	m := newQueueModel(4)
+	m.envelopeCost = credit.EnvelopeCost
+	m.runWrites(3*time.Second, 1500, 20_000)
+	m.baseLatency, m.signingDelay, m.linkDelay = 600*time.Millisecond, 500*time.Millisecond, 150*time.Millisecond
+	m.runLoad(20*time.Second, 20_000)
+	requireNoRefusal(t, m, 2*time.Second-1)
 }

@@ -1,6 +1,6 @@
-# A cold start on slow links has a slower first second than the release
+# A cold start on slow links had a slower first second than the release
 
-Status: open. Rank 2.
+Status: fixed. Rank 2.
 
 **Found by** the model that [measured the batch sizes](../client-batch-sizes.md), and confirmed on [separate machines](../four-cores.md#a-cold-start-at-100-mbits). It is a regression against `9c60989`.
 
@@ -26,7 +26,8 @@ The model also recovers after the first second, and does not explain the run who
 A larger first grant hides the bug, but raises the p99 of a very small overloaded cluster to 3.8 s. The last two changes are candidates for a fix. Both remove a protection of small parties, and the model has no wait for processors,
 so they need runs on real processes that share one core. The next step is to record the link delay and the grants in a real cold start.
 
-**Possibly related.** At 1% packet loss, [one run](../final-check-derived-keys.md#findings) failed 6,669 of 49,346 requests after a gateway's restart and two wiped parties, where the release failed one. The errors that were read were `overloaded`.
-That was one pair of runs on saturated cores. It is not diagnosed, and nothing shows that it has the same cause.
+**Fix.** The [window's new rule](../credit-rule.md) never divides the first grant, and late pings alone are no saturation. They only end slow start, after which the window still triples in each round.
+
+**Cost.** An overload of a very slow link has a higher latency, which that page measures.
 
 **Test.** `TestColdStartWithDelayedPingsKeepsLatency`.

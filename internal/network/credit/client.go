@@ -6,22 +6,27 @@ import (
 	"time"
 )
 
+// journal/credit-rule.md has the range of each constant in which the queue model's tests pass.
 const (
 	// ownDelay is the queueing delay that each client is granted for its own throughput.
-	ownDelay = 180 * time.Millisecond
+	ownDelay = 170 * time.Millisecond
 	// saturationDelay is below ownDelay, so a client whose grant has stopped growing is saturated.
-	saturationDelay = 150 * time.Millisecond
+	saturationDelay = ownDelay * 4 / 5
 	// maxDeliveryGap exceeds the time between the ends of two submissions at a saturated party.
 	maxDeliveryGap = 500 * time.Millisecond
-	// In slow start, a client may spend its share once in each initialLatency.
-	initialLatency = 150 * time.Millisecond
-	// A commit counts as stalled once it has taken minStallTime, commitRoundTripCount round trips, and 1.5 times the latest one.
-	minStallTime         = 570 * time.Millisecond
+
+	// In slow start the clients may together send initialRate credits a second, which exceeds
+	// the promised 12,000 payouts and their envelopes, or each growthFactor times its throughput.
+	initialRate = 15_500
+	// growthFactor also bounds the growth of the commit wait from one round to the next. A longer wait is a stall.
+	growthFactor = 2
+	// A wait of up to minStallTime, or commitRoundTripCount round trips, is never a stall.
+	minStallTime         = 600 * time.Millisecond
 	commitRoundTripCount = 4
-	// A commit time of up to toleratedCommitTime never counts as queueing. The estimate of that wait
-	// is rough, and refusing calls to avoid it would be worse than the latency.
-	toleratedCommitTime = 600 * time.Millisecond
-	maxOverloadFactor   = 4
+
+	// The envelope gap and the commit may together take toleratedCommitTime before any of it counts as queueing. The
+	// estimate of a commit's queueing is rough, and a latency of toleratedCommitTime + targetDelay is better than a refusal.
+	toleratedCommitTime = 500 * time.Millisecond
 	linkDecayTime       = 2 * time.Second
 )
 
@@ -34,15 +39,23 @@ type Client struct {
 	// linkDelay is the decaying peak of demand.LinkDelay. A full link delays pings only now and then.
 	linkDelay  time.Duration
 	throughput throughput
-	// uncommitted holds the tickets that wait for their commit, oldest first.
-	uncommitted list.List
+	latencies  latencies
+	// submitted holds the open tickets that the mempool has taken, oldest first.
+	submitted list.List
 	// openedCost and closedCost are sums over all tickets.
 	openedCost, closedCost float64
-	// These describe the latest delivery.
-	wasQueued                          bool
-	latestCommitWait, latestCommitTime time.Duration
-	// share is the client's part of the shared credits.
+	// share is the client's fraction of the shared credits.
 	share float64
+}
+
+// latencies describes a client's latest deliveries.
+type latencies struct {
+	// commitWait is the time from the mempool to the commit, and commitTime the part of it that was no queueing delay.
+	commitWait, commitTime time.Duration
+	// lastingCommitTime is the lower of commitTime and that of the round before, so no stall raises it.
+	lastingCommitTime time.Duration
+	// queueingDelay rises to a higher sample at once, and falls to lower ones within about two rounds.
+	queueingDelay time.Duration
 }
 
 // Close returns the client's share to the others.
@@ -69,70 +82,81 @@ func (c *Client) ComputeGrant(now time.Time, demand Demand) Grant {
 
 // computeLimit adds one envelope, which could otherwise take all of a small share.
 func (c *Client) computeLimit(now time.Time) float64 {
-	// initialCost can be far too much for a small party, so a long queue lowers it. The measured part remains.
-	overloadFactor := min(max(float64(c.getCommitDelay(now))/float64(saturationDelay), 1), maxOverloadFactor)
-	limit := c.computeOwnLimit(now) + c.share*max(1/overloadFactor, c.window.getMeasuredFraction(now))
-	if !c.isSaturated(now) && !c.throughput.hasMetQueue(now) {
-		// This is slow start. The rate starts at the same value and can double in each round, however slow the
-		// disks and the network are. The grant must last until the next pong, which is a round trip later.
-		rate := max(c.share/initialLatency.Seconds(), 2*c.throughput.getRate(now))
-		limit = max(limit, rate*(c.getBaseLatency(now)+c.demand.RoundTrip).Seconds())
-	}
-	return limit + EnvelopeCost
+	measuredLimit := c.computeOwnLimit(now) + c.share*c.window.computeSharedCost(now)
+	return max(measuredLimit, c.computeSlowStartLimit(now), c.share*minWindow) + EnvelopeCost
 }
 
 // computeOwnLimit returns the credits that sustain the client's throughput at a queueing delay of ownDelay.
 func (c *Client) computeOwnLimit(now time.Time) float64 {
-	return c.throughput.getRate(now) * (c.getBaseLatency(now) + ownDelay).Seconds()
+	return c.throughput.getRate(now) * (c.getBaseLatency() + ownDelay).Seconds()
+}
+
+// computeSlowStartLimit returns 0 at any sign of a queue. Otherwise it returns the credits for a rate that has not been
+// measured yet. It follows the oldest uncommitted submission, and so rises as soon as a disk slows down. In a stall it
+// stops rising, because more work would only lengthen the recovery.
+func (c *Client) computeSlowStartLimit(now time.Time) float64 {
+	if max(c.getQueueingDelay(now), c.estimateCommitQueueing(now)) > saturationDelay {
+		return 0
+	}
+	stallTime := max(minStallTime, commitRoundTripCount*c.demand.RoundTrip, growthFactor*c.latencies.commitWait)
+	commitWait := min(c.getOpenCommitWait(now), stallTime, maxCommitTime)
+	if c.latencies.commitWait <= maxCommitTime {
+		// Envelopes come in bursts, so the oldest one can be young.
+		commitWait = max(commitWait, c.latencies.commitTime)
+	}
+	rate := max(c.share*initialRate, growthFactor*c.throughput.getRate(now))
+	// The grant must last until the next pong, which takes a second round trip.
+	return rate * (c.window.envelopeGap + commitWait + 2*c.demand.RoundTrip).Seconds()
 }
 
 // getBaseLatency returns the time for which the client's calls are in flight without any queue.
-func (c *Client) getBaseLatency(now time.Time) time.Duration {
-	return c.window.envelopeGap + c.demand.RoundTrip + c.getCommitTime(now)
+func (c *Client) getBaseLatency() time.Duration {
+	return c.window.envelopeGap + c.demand.RoundTrip + c.latencies.lastingCommitTime
 }
 
-// getCommitDelay returns the time that a commit waits for the party's processors and its link.
-func (c *Client) getCommitDelay(now time.Time) time.Duration {
+// computeCommitTime returns the part of commitWait that is no queueing delay.
+func (c *Client) computeCommitTime(now time.Time, commitWait time.Duration) time.Duration {
+	return min(commitWait-c.computeCommitQueueing(now, commitWait), maxCommitTime)
+}
+
+// estimateCommitQueueing returns the time that a commit waits for the party's processors and its link.
+func (c *Client) estimateCommitQueueing(now time.Time) time.Duration {
 	return c.window.processors.getDelay(now) + commitRoundTripCount*c.linkDelay
 }
 
-// computeCommitTime returns the part of a wait for a commit that is no queueing delay.
-func (c *Client) computeCommitTime(now time.Time, wait time.Duration) time.Duration {
-	// At a small party, initialCost takes up that part of the latency.
-	tolerated := time.Duration(c.window.getMeasuredFraction(now) * float64(toleratedCommitTime))
-	return min(max(wait-c.getCommitDelay(now), min(wait, tolerated)), maxCommitTime)
+// computeCommitQueueing returns the part of commitWait that counts as queueing delay.
+func (c *Client) computeCommitQueueing(now time.Time, commitWait time.Duration) time.Duration {
+	toleratedWait := max(toleratedCommitTime-c.window.envelopeGap, 0)
+	return min(c.estimateCommitQueueing(now), max(commitWait-toleratedWait, 0))
 }
 
-// getCommitTime returns the least one of the latest round. While there is spare capacity it also follows the oldest uncommitted
-// submission, and so rises as soon as a disk slows down. In a stall it stops rising, because more work would only lengthen the recovery.
-func (c *Client) getCommitTime(now time.Time) time.Duration {
-	oldest := c.uncommitted.Front()
-	if oldest == nil || c.throughput.hasMetQueue(now) {
-		return c.throughput.commitTime
+// getOldestTicket returns nil if no open ticket has been submitted.
+func (c *Client) getOldestTicket() *Ticket {
+	if c.submitted.Len() == 0 {
+		return nil
 	}
-	elapsed := c.computeCommitTime(now, now.Sub(oldest.Value.(*Ticket).submittedAt))
-	stallTime := max(minStallTime, commitRoundTripCount*c.demand.RoundTrip, c.latestCommitTime*3/2)
-	return max(min(elapsed, stallTime), c.throughput.commitTime)
+	return c.submitted.Front().Value.(*Ticket)
 }
 
-// isCommitQueued follows the estimated delay of a commit, unless the measured wait refutes it.
-// Large envelopes and a few late pings raise that estimate also while commits are quick.
-func (c *Client) isCommitQueued(now time.Time) bool {
-	if c.window.getMeasuredFraction(now) < 1 {
-		// Slow start would overshoot the capacity of a small party before a commit has waited.
-		return c.getCommitDelay(now) > saturationDelay
+// getQueueingDelay includes the delay that the oldest submission has had so far.
+func (c *Client) getQueueingDelay(now time.Time) time.Duration {
+	if oldest := c.getOldestTicket(); oldest != nil && !oldest.committedAt.IsZero() {
+		return max(c.latencies.queueingDelay, oldest.getQueueingDelay(now))
 	}
-	wait := c.latestCommitWait
-	if oldest := c.uncommitted.Front(); oldest != nil {
-		wait = max(wait, now.Sub(oldest.Value.(*Ticket).submittedAt))
-	}
-	return min(c.getCommitDelay(now), wait-c.computeCommitTime(now, wait)) > saturationDelay
+	return c.latencies.queueingDelay
 }
 
-// isSaturated is false in a stall, in which the processors are idle and no submission ends.
+func (c *Client) getOpenCommitWait(now time.Time) time.Duration {
+	if oldest := c.getOldestTicket(); oldest != nil {
+		return oldest.getCommitWait(now)
+	}
+	return 0
+}
+
+// isSaturated is false in a stall, in which the processors and links are idle and no submission ends.
 func (c *Client) isSaturated(now time.Time) bool {
-	isDelivering := now.Sub(c.window.throughput.closedAt) < maxDeliveryGap
-	return c.isCommitQueued(now) || isDelivering && (c.wasQueued || c.throughput.hasMetQueue(now))
+	isDelivering := now.Sub(c.window.deliveredAt) < maxDeliveryGap
+	return isDelivering && c.getQueueingDelay(now) > saturationDelay || c.computeCommitQueueing(now, c.getOpenCommitWait(now)) > saturationDelay
 }
 
-func (c *Client) getDemandedCost() float64 { return max(c.demand.Cost, c.openedCost-c.closedCost) }
+func (c *Client) getDemandedCost() float64 { return max(c.demand.Cost, c.throughput.openCost) }

@@ -7,14 +7,16 @@
 // and the fifth cosignature, and the queueing delay, which is all the rest beyond one round trip: the
 // wait for the replica's processors, for nonces, for the signers, for the links, and for the client itself.
 //
-// A party's window is its throughput multiplied by the commit time, a round trip and a
-// queueing delay of 380 ms. By Little's law it grows while the delay is below that, and shrinks
-// while it is above, whatever the disks and the network add. Each client is granted the part of the
-// window that its own throughput needs, with about half of that delay. The rest is divided
+// A party's window is its throughput multiplied by the base latency, which is the commit time and a round trip, and by
+// targetDelay. By Little's law it grows while the queueing delay is below that target, and shrinks while it is above,
+// whatever the disks and the network add. The rule is the same for a party of any size. Each client is granted the
+// part of the window that its own throughput needs, with about half of that delay. The rest is divided
 // max-min fairly among the submitters, and then among their clients. As in FAST TCP, the
 // rates of the clients that exhaust their grants converge to the proportions of that division.
-// A commit that waits for processors or links counts as queueing only beyond 0.6 s, or less at a small party.
 // A client that is slow, or that never releases a submission, lowers only its own throughput.
+//
+// A throughput that has not been measured yet must be assumed. So while a client meets no queue it is in slow
+// start, and is granted the credits for twice its throughput or for its part of initialRate. No window is below minWindow.
 //
 // Each pong carries a Grant, and a client follows the third-lowest (see MergeGrants). The cost of
 // a submission counts its requests, its envelope and its bytes in both directions. An envelope
@@ -46,7 +48,7 @@ const (
 	byteCost    = requestCost / 1024
 
 	// maxEnvelopeGap keeps the latency under a second with any number of clients.
-	maxEnvelopeGap = 550 * time.Millisecond
+	maxEnvelopeGap = 450 * time.Millisecond
 	// maxRoundTrip bounds the times that a client can state.
 	maxRoundTrip = time.Second
 )

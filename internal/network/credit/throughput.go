@@ -2,84 +2,75 @@ package credit
 
 import "time"
 
-const (
-	// A round lasts for one latency, and at least minRoundDuration, which averages over several blocks.
-	minRoundDuration = 160 * time.Millisecond
-	// Without a standing queue, a low throughput may only show a low demand or a stall. A
-	// round then keeps retainedFraction of the previous rate.
-	retainedFraction = 0.7
-	// queueMemory is the time for which a standing queue counts.
-	queueMemory = 2 * time.Second
-	// No round spans an idle time above maxRoundGap, and no rate outlives one of maxIdleTime.
-	maxRoundGap = time.Second
-	maxIdleTime = 10 * time.Second
-)
+// No measurement outlives an idle time of maxIdleTime.
+const maxIdleTime = 10 * time.Second
 
-// throughput measures the rate at which submissions end, in credits a second.
+// throughput measures the rate at which submissions are delivered. As in BBR, each delivery
+// yields a sample: the cost that was delivered while it was in flight, divided by that time.
 type throughput struct {
+	// rate is in credits a second.
 	rate float64
-	// commitTime is the least one since the start of the previous round, and roundCommitTime that of this round.
-	commitTime, roundCommitTime time.Duration
-	openCount                   int
-	// closedAt is when the latest submission ended.
-	closedAt time.Time
-	// queuedAt is the end of the latest round that had a standing queue.
-	queuedAt time.Time
+	// openCount submissions are in flight, and openCost is their cost.
+	openCount int
+	openCost  float64
+	// deliveredCost is the sum over all deliveries.
+	deliveredCost float64
+	// changedAt is when the latest submission was opened or closed.
+	changedAt time.Time
+}
 
-	roundStart time.Time
-	// queuedCost is the part of deliveredCost that has met a queue. More than half shows a standing queue.
-	deliveredCost, queuedCost float64
+// A sampleStart is the state of a throughput when a submission was opened.
+type sampleStart struct {
+	startedAt     time.Time
+	deliveredCost float64
+	// weight is the submission's fraction of the cost in flight, so the weights of one round add up to about 1.
+	weight float64
 }
 
 // A delivery is a submission that has ended after its work was done.
 type delivery struct {
-	cost                float64
-	latency, commitTime time.Duration
-	// isQueued is whether its queueing delay exceeded saturationDelay.
-	isQueued bool
+	cost float64
+	// baseLatency is the least duration of a sample.
+	baseLatency time.Duration
+	// isSteady is false if the commit time has just changed. The sample then spans a gap between deliveries, and is too low.
+	isSteady bool
+	// isOverloaded means that the queueing delay exceeds its target. The samples then scatter around the capacity.
+	isOverloaded bool
+}
+
+func (t *throughput) isIdle(now time.Time) bool {
+	return t.openCount == 0 && now.Sub(t.changedAt) > maxIdleTime
 }
 
 func (t *throughput) getRate(now time.Time) float64 {
-	if t.openCount == 0 && now.Sub(t.closedAt) > maxIdleTime {
+	if t.isIdle(now) {
 		return 0
 	}
 	return t.rate
 }
 
-func (t *throughput) hasMetQueue(now time.Time) bool { return now.Sub(t.queuedAt) < queueMemory }
-
-func (t *throughput) openSubmission(now time.Time) {
-	if t.openCount == 0 && now.Sub(t.closedAt) > maxRoundGap {
-		t.startRound(now, t.getRate(now))
+func (t *throughput) openSubmission(now time.Time, cost float64) sampleStart {
+	if t.openCount == 0 {
+		t.rate, t.openCost, t.changedAt = t.getRate(now), 0, now
 	}
-	t.openCount++
+	// The submission's own cost ends the sample, so the sample begins one event earlier.
+	startedAt := t.changedAt
+	t.openCount, t.openCost, t.changedAt = t.openCount+1, t.openCost+cost, now
+	return sampleStart{startedAt, t.deliveredCost, cost / t.openCost}
 }
 
-func (t *throughput) closeSubmission(now time.Time) {
-	t.openCount, t.closedAt = t.openCount-1, now
+func (t *throughput) closeSubmission(now time.Time, cost float64) {
+	t.openCount, t.openCost, t.changedAt = t.openCount-1, t.openCost-cost, now
 }
 
-func (t *throughput) recordDelivery(now time.Time, delivered delivery) {
+// recordDelivery keeps rate at the mean of the samples in a steady overload. Otherwise a sample is a lower bound of the capacity.
+func (t *throughput) recordDelivery(now time.Time, start sampleStart, delivered delivery) {
 	t.deliveredCost += delivered.cost
-	t.commitTime, t.roundCommitTime = min(t.commitTime, delivered.commitTime), min(t.roundCommitTime, delivered.commitTime)
-	if delivered.isQueued {
-		t.queuedCost += delivered.cost
+	sample := (t.deliveredCost - start.deliveredCost) / max(now.Sub(start.startedAt), delivered.baseLatency, time.Millisecond).Seconds()
+	if delivered.isSteady {
+		t.rate += start.weight * (sample - t.rate)
 	}
-	duration := now.Sub(t.roundStart)
-	rate := t.deliveredCost / max(duration, delivered.latency, minRoundDuration).Seconds()
-	switch {
-	case duration < max(delivered.latency, minRoundDuration):
-		t.rate = max(t.rate, rate) // The round's rate is at least this.
-	case t.queuedCost <= t.deliveredCost/2:
-		t.commitTime = t.roundCommitTime
-		t.startRound(now, max(rate, retainedFraction*t.rate))
-	default:
-		t.commitTime, t.queuedAt = t.roundCommitTime, now
-		t.startRound(now, rate)
+	if !delivered.isSteady || !delivered.isOverloaded {
+		t.rate = max(t.rate, sample)
 	}
-}
-
-func (t *throughput) startRound(now time.Time, rate float64) {
-	t.rate, t.roundStart, t.deliveredCost, t.queuedCost = rate, now, 0, 0
-	t.roundCommitTime = maxCommitTime
 }

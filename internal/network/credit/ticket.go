@@ -13,8 +13,12 @@ type Ticket struct {
 	precedingCost float64
 	// submittedAt and committedAt are zero until those events.
 	openedAt, submittedAt, committedAt time.Time
-	// element is the ticket's entry in Client.uncommitted, if it has one.
+	// element is the ticket's entry in Client.submitted, if it has one.
 	element *list.Element
+	// previous is the client's latencies at openedAt, and so those of the round before.
+	previous latencies
+	// These start the samples of the client's and the party's throughput.
+	clientStart, partyStart sampleStart
 }
 
 // OpenTicket records the arrival of an envelope with requestCount requests. byteCount is the
@@ -24,8 +28,12 @@ func (c *Client) OpenTicket(now time.Time, requestCount, byteCount int) *Ticket 
 	defer c.window.mutex.Unlock()
 	opened := &Ticket{client: c, cost: EnvelopeCost + ComputeCost(requestCount, byteCount), precedingCost: c.openedCost, openedAt: now}
 	c.openedCost += opened.cost
-	c.throughput.openSubmission(now)
-	c.window.throughput.openSubmission(now)
+	if c.throughput.isIdle(now) {
+		c.latencies = latencies{}
+	}
+	opened.previous = c.latencies
+	opened.clientStart = c.throughput.openSubmission(now, opened.cost)
+	opened.partyStart = c.window.throughput.openSubmission(now, opened.cost)
 	return opened
 }
 
@@ -48,7 +56,7 @@ func (t *Ticket) MustYield(now time.Time) bool {
 func (t *Ticket) MarkSubmitted(now time.Time, intakeDuration time.Duration) {
 	t.client.window.mutex.Lock()
 	defer t.client.window.mutex.Unlock()
-	t.submittedAt, t.element = now, t.client.uncommitted.PushBack(t)
+	t.submittedAt, t.element = now, t.client.submitted.PushBack(t)
 	t.client.window.processors.intake.addSample(now, intakeDuration)
 }
 
@@ -57,15 +65,22 @@ func (t *Ticket) MarkSubmitted(now time.Time, intakeDuration time.Duration) {
 func (t *Ticket) MarkCommitted(now time.Time, applyDelay time.Duration) {
 	t.client.window.mutex.Lock()
 	defer t.client.window.mutex.Unlock()
-	t.endCommitTime(now)
+	t.committedAt = now
 	t.client.window.processors.apply.addSample(now, applyDelay)
 }
 
-func (t *Ticket) endCommitTime(now time.Time) {
-	if t.element != nil {
-		t.client.uncommitted.Remove(t.element)
-		t.element, t.committedAt = nil, now
+func (t *Ticket) getCommitWait(now time.Time) time.Duration {
+	if t.submittedAt.IsZero() {
+		return 0
 	}
+	if t.committedAt.IsZero() {
+		return now.Sub(t.submittedAt)
+	}
+	return t.committedAt.Sub(t.submittedAt)
+}
+
+func (t *Ticket) getQueueingDelay(now time.Time) time.Duration {
+	return now.Sub(t.openedAt) - t.client.demand.RoundTrip - t.client.computeCommitTime(now, t.getCommitWait(now))
 }
 
 // Close ends the submission. isDelivered means that the client has its answers. They may be
@@ -75,21 +90,34 @@ func (t *Ticket) Close(now time.Time, isDelivered bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	isCommitted := !t.committedAt.IsZero()
-	t.endCommitTime(now)
+	if t.element != nil {
+		c.submitted.Remove(t.element)
+	}
 	c.closedCost += t.cost
-	c.throughput.closeSubmission(now)
-	w.throughput.closeSubmission(now)
+	c.throughput.closeSubmission(now, t.cost)
+	w.throughput.closeSubmission(now, t.cost)
 	if !isDelivered {
 		return
 	}
-	latency := now.Sub(t.openedAt)
-	c.latestCommitWait = t.committedAt.Sub(t.submittedAt)
-	c.latestCommitTime = c.computeCommitTime(now, c.latestCommitWait)
-	queueingDelay := latency - c.latestCommitTime - c.demand.RoundTrip
-	c.wasQueued = queueingDelay > saturationDelay
-	delivered := delivery{t.cost, latency, c.latestCommitTime, c.wasQueued}
-	c.throughput.recordDelivery(now, delivered)
-	if isCommitted {
-		w.throughput.recordDelivery(now, delivered)
+	w.deliveredAt = now
+	commitWait := t.getCommitWait(now)
+	t.recordLatencies(now, commitWait)
+	delivered := delivery{
+		cost:         t.cost,
+		baseLatency:  c.getBaseLatency(),
+		isSteady:     max(commitWait, t.previous.commitWait) <= growthFactor*min(commitWait, t.previous.commitWait),
+		isOverloaded: c.latencies.queueingDelay > targetDelay,
 	}
+	c.throughput.recordDelivery(now, t.clientStart, delivered)
+	if isCommitted {
+		w.throughput.recordDelivery(now, t.partyStart, delivered)
+	}
+}
+
+func (t *Ticket) recordLatencies(now time.Time, commitWait time.Duration) {
+	latest := &t.client.latencies
+	latest.commitWait, latest.commitTime = commitWait, t.client.computeCommitTime(now, commitWait)
+	latest.lastingCommitTime = min(latest.commitTime, t.previous.commitTime)
+	sample := t.getQueueingDelay(now)
+	latest.queueingDelay = max(sample, latest.queueingDelay+time.Duration(t.clientStart.weight/2*float64(sample-latest.queueingDelay)))
 }

@@ -8,10 +8,12 @@ import (
 )
 
 const (
-	// sharedDelay of the party's throughput is divided fairly. Under overload the queueing delay settles at ownDelay + sharedDelay.
+	// sharedDelay of the party's throughput is divided fairly.
 	sharedDelay = 200 * time.Millisecond
-	// initialCost is divided before any throughput is known. Seven parties that share one core need a second for it.
-	initialCost = 2048
+	// Under overload the queueing delay settles at targetDelay.
+	targetDelay = ownDelay + sharedDelay
+	// minWindow is granted at any throughput, also before one is known. Seven parties that share one core need half a second for it.
+	minWindow = 2400
 	// maxCommitTime is the promised latency. A longer commit time counts as queueing delay,
 	// which bounds the window if ordering itself is the bottleneck.
 	maxCommitTime = 2 * time.Second
@@ -26,7 +28,7 @@ const (
 	matchedFraction   = 0.85
 	maxMatchedLatency = 1500 * time.Millisecond
 
-	// Each further busy client adds gapPerClient to the envelope gap, so all together send at most 400 envelopes a second that are not full.
+	// Each further busy client adds gapPerClient to the envelope gap, so all together send about 400 envelopes a second that are not full, until it is maxEnvelopeGap.
 	gapPerClient = 2500 * time.Microsecond
 	// The gap also has 1/processorGapDivisor of the time by which the wait for processors exceeds saturationDelay.
 	processorGapDivisor = 3
@@ -40,6 +42,8 @@ type Window struct {
 	submitters map[string][]*Client
 	throughput throughput
 	processors processorDelay
+	// deliveredAt is the time of the latest delivery to any client.
+	deliveredAt time.Time
 
 	// The fields below are the result of the latest division.
 	dividedAt time.Time
@@ -105,9 +109,9 @@ func (w *Window) computeMatchedCost(now time.Time) float64 {
 	return matchedFraction * totalCost / float64(max(clientCount, 1))
 }
 
-// getMeasuredFraction returns the fraction of the shared credits that the throughput accounts for. The rest is due to initialCost.
-func (w *Window) getMeasuredFraction(now time.Time) float64 {
-	return min(w.throughput.getRate(now)*sharedDelay.Seconds()/initialCost, 1)
+// computeSharedCost returns the part of the measured window that is divided fairly.
+func (w *Window) computeSharedCost(now time.Time) float64 {
+	return w.throughput.getRate(now) * sharedDelay.Seconds()
 }
 
 // divideCredits sets the share of each client, unless that was done within divisionInterval.
@@ -127,11 +131,11 @@ func (w *Window) divideCredits(now time.Time) {
 		}
 		groups, submitterDemands = append(groups, group), append(submitterDemands, group.totalDemand)
 	}
-	sharedCost := max(w.throughput.getRate(now)*sharedDelay.Seconds(), initialCost)
+	sharedCost := max(w.computeSharedCost(now), minWindow)
 	for groupIndex, submitterShare := range divideFairly(sharedCost, submitterDemands) {
 		group := groups[groupIndex]
 		for i, share := range divideFairly(submitterShare, group.demands) {
-			group.clients[i].share = share
+			group.clients[i].share = share / sharedCost
 		}
 	}
 }

@@ -82,14 +82,6 @@ func TestQuickCommitsOfLargeEnvelopesAreNoSaturation(t *testing.T) {
 	client := new(Window).AddClient("backend")
 	times := stageTimes{intake: 3 * ms, link: 30 * ms, commit: 100 * ms, signing: 60 * ms}
 	now, demand := runSubmissions(client, times), Demand{Cost: highDemand.Cost, LinkDelay: times.link}
-	if grant := client.ComputeGrant(now, demand); !grant.IsSaturated {
-		t.Errorf("a small party granted %+v, expected saturation", grant)
-	}
-	// This delivery raises the party's throughput above that of a small one.
-	large := client.window.AddClient("other").OpenTicket(now, 10_000, 0)
-	large.MarkSubmitted(now, times.intake)
-	large.MarkCommitted(now, 0)
-	large.Close(now, true)
 	if grant := client.ComputeGrant(now, demand); grant.IsSaturated {
 		t.Errorf("got %+v at a latency of 160 ms, expected no saturation", grant)
 	}
@@ -102,14 +94,14 @@ func TestClientsThatStartTogetherShareOneWindow(t *testing.T) {
 		client.ComputeGrant(startTime, highDemand)
 	}
 	now := startTime.Add(divisionInterval)
-	for i, expected := range []float64{initialCost / 2, initialCost / 4, initialCost / 4} {
+	for i, expected := range []float64{minWindow / 2, minWindow / 4, minWindow / 4} {
 		if limit := clients[i].ComputeGrant(now, highDemand).Limit; limit != expected+EnvelopeCost {
 			t.Errorf("client %d got %v credits, expected %v and one envelope", i, limit, expected)
 		}
 	}
 	clients[1].Close()
 	clients[2].Close()
-	if status, expected := w.GetStatus(now.Add(divisionInterval)), (Status{initialCost + EnvelopeCost, 1, 0}); status != expected {
+	if status, expected := w.GetStatus(now.Add(divisionInterval)), (Status{minWindow + EnvelopeCost, 1, 0}); status != expected {
 		t.Errorf("got %+v for the last client, expected %+v", status, expected)
 	}
 }

@@ -21,8 +21,10 @@ func TestPongGrantsCreditsOnlyToASubmitter(t *testing.T) {
 
 func TestEnvelopeBeyondTheGrantWaitsForEarlierOnesWhileOthersAreSaturated(t *testing.T) {
 	f := startFixture(t)
+	other := f.window.AddClient("other")
+	other.OpenTicket(time.Now(), 1, 1).MarkSubmitted(time.Now().Add(-time.Minute), 0)
 	// A sample from the future does not decay during the test.
-	f.window.AddClient("other").OpenTicket(time.Now(), 1, 1).MarkSubmitted(time.Now().Add(time.Hour), time.Minute)
+	other.OpenTicket(time.Now(), 1, 1).MarkSubmitted(time.Now().Add(time.Hour), time.Minute)
 	relaytest.WaitUntil(t, "the other client is saturated", func() bool { return f.window.GetStatus(time.Now()).SaturatedCount == 1 })
 	const requestCount, envelopeCount = 60, 12
 	flooder, envelope := f.dialAs("backend"), f.buildRequests("backend", requestCount)
