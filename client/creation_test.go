@@ -135,3 +135,12 @@ func TestCreationBeforeTheRulesIsRefusedWithoutAnEnvelope(t *testing.T) {
 		t.Errorf("the cluster got %d envelopes, and the error is %v", count, err)
 	}
 }
+
+func TestCreationJustAfterTheActivationIsNotRefusedForOutdatedPongs(t *testing.T) {
+	c := startCluster(t)
+	c.setRules(protocol.AllParties, protocol.BlockVersion4)
+	_, err := c.client.CreateKey(t.Context(), testPrefix+"a")
+	requireCode(t, AsError(err), CodeForbidden)
+	c.setRules(protocol.AllParties, protocol.BlockVersion5)
+	assert.RequireValue(c.client.CreateKey(t.Context(), testPrefix+"a"))
+}

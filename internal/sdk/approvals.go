@@ -22,7 +22,7 @@ func (e *Engine) removeUselessApprovals(items []item) {
 	}
 	ctx, cancel := context.WithTimeout(e.ctx, e.config.CallTimeout)
 	defer cancel()
-	if isActive, err := e.waitForRules(ctx); !isActive && err == nil {
+	if isActive, err := e.waitForRules(ctx, time.Time{}); !isActive && err == nil {
 		for i := range items {
 			items[i].Approvals, items[i].hasOmittedApprovals = nil, hasApprovals(items[i])
 		}

@@ -30,6 +30,8 @@ type connection struct {
 	conn *transport.Conn
 	// pingSentAt is zero unless a ping is unanswered.
 	pingSentAt time.Time
+	// answeredPingSentAt is when the ping of the latest pong was sent.
+	answeredPingSentAt time.Time
 	// roundTrip is that of the latest ping, and minRoundTrip the least one. Both are 0 before the first pong.
 	roundTrip, minRoundTrip time.Duration
 	// linkDelay is the field of credit.Demand.
@@ -136,7 +138,7 @@ func (c *connections) handlePong(now time.Time, id protocol.PartyID, pong *wire.
 	}
 	party.takesEnvelopes = pong.GetTakesEnvelopes()
 	previousRoundTrip := party.roundTrip
-	party.roundTrip, party.pingSentAt = now.Sub(party.pingSentAt), time.Time{}
+	party.roundTrip, party.answeredPingSentAt, party.pingSentAt = now.Sub(party.pingSentAt), party.pingSentAt, time.Time{}
 	party.minRoundTrip = min(cmp.Or(party.minRoundTrip, party.roundTrip), party.roundTrip)
 	party.linkDelay = max(min(previousRoundTrip, party.roundTrip)-party.minRoundTrip, 0)
 	party.state = clusterState{credit.DecodeGrant(pong.GetGrant()), int(pong.GetOtherLoad().GetRequestCount())}
@@ -238,6 +240,19 @@ func (c *connections) getResponsive() protocol.PartySet {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.reported.ready &^ c.reported.silent
+}
+
+// getResponsiveSince returns those of getResponsive that have answered a ping that was not sent before since.
+func (c *connections) getResponsiveSince(since time.Time) protocol.PartySet {
+	responsive := c.getResponsive()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, id := range responsive.ListMembers() {
+		if c.parties[id-1].answeredPingSentAt.Before(since) {
+			responsive = responsive.Without(id)
+		}
+	}
+	return responsive
 }
 
 // listEnvelopeRecipients returns the connection of each party that gets new

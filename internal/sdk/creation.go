@@ -28,7 +28,7 @@ func (e *Engine) CreateKeys(ctx context.Context, keyIDs []string) ([]Result, err
 	defer cancel(nil)
 	defer time.AfterFunc(e.config.CallTimeout, func() { cancel(e.describeTimeout()) }).Stop()
 	results := make([]Result, len(keyIDs))
-	if isActive, err := e.waitForRules(ctx); err != nil {
+	if isActive, err := e.waitForRules(ctx, time.Now()); err != nil {
 		return nil, err
 	} else if !isActive {
 		fillResults(results, errRulesNotActive)
@@ -68,11 +68,14 @@ func recordKeyResults(results []Result, positions []int, answers []Result) (pend
 }
 
 // waitForRules returns whether the parties have namespaces. One without them would drop the envelope unanswered.
-func (e *Engine) waitForRules(ctx context.Context) (isActive bool, err error) {
+// A negative result rests only on pings that were not sent before since.
+func (e *Engine) waitForRules(ctx context.Context, since time.Time) (isActive bool, err error) {
 	for !e.readiness.hasActiveRules(protocol.BlockVersion5) {
-		if e.readiness.lacksRules(protocol.BlockVersion5, e.epoch.Load().connections.getResponsive(), time.Now()) {
+		connections := e.epoch.Load().connections
+		if e.readiness.lacksRules(protocol.BlockVersion5, connections.getResponsiveSince(since), time.Now()) {
 			return false, nil
 		}
+		connections.sendPings(time.Now())
 		if e.ctx.Err() != nil {
 			return false, context.Cause(e.ctx)
 		}
