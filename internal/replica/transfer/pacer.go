@@ -19,6 +19,9 @@ const pacedResponseTime = 10 * time.Millisecond
 // The rate starts at minRate, and grows by half of what it has admitted, or by a factor of
 // 1.6 a second, while the own round trips show no queue. Otherwise it falls eight times as fast.
 type pacer struct {
+	// blockTurn has capacity 1, and is full while a request for blocks waits for its reservation.
+	blockTurn chan struct{}
+
 	mutex       sync.Mutex // guards the fields below
 	isCongested bool
 	rate        float64
@@ -32,10 +35,23 @@ func (p *pacer) setCongested(isCongested bool) {
 	p.isCongested = isCongested
 }
 
-// waitForTurn returns the size, up to maxBytes, that the caller may request. It must call chargeResponse with that size, also after an error.
-func (p *pacer) waitForTurn(ctx context.Context, maxBytes int) (byteLimit int, err error) {
-	startAt, byteLimit := p.reserveTurn(time.Now(), maxBytes)
-	return byteLimit, wait.SleepUntil(ctx, startAt)
+// waitForTurn returns the size that the caller may request. It must call chargeResponse with reservedBytes, also after an error.
+func (p *pacer) waitForTurn(ctx context.Context) (byteLimit, reservedBytes int, err error) {
+	startAt, byteLimit := p.reserveTurn(time.Now(), maxResponseBytes)
+	return byteLimit, byteLimit, wait.SleepUntil(ctx, startAt)
+}
+
+// waitForBlockTurn is waitForTurn for blocks, for which the store has about 100 small requests open. Only one
+// of them has a reservation. Otherwise a repair, and a fall of the rate, would wait for seconds behind them.
+func (p *pacer) waitForBlockTurn(ctx context.Context) (byteLimit, reservedBytes int, err error) {
+	select {
+	case p.blockTurn <- struct{}{}:
+		defer func() { <-p.blockTurn }()
+	case <-ctx.Done():
+		return 0, 0, ctx.Err()
+	}
+	startAt, reservedBytes := p.reserveTurn(time.Now(), minResponseBytes/2)
+	return minResponseBytes, reservedBytes, wait.SleepUntil(ctx, startAt)
 }
 
 func (p *pacer) reserveTurn(now time.Time, maxBytes int) (startAt time.Time, byteLimit int) {

@@ -1,7 +1,9 @@
 package transfer
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -51,4 +53,20 @@ func TestUnusedReservationsDelayNothing(t *testing.T) {
 	if p.rate != minRate {
 		t.Errorf("a rate that was never the limit has grown to %.0f", p.rate)
 	}
+}
+
+func TestRequestsForBlocksDelayNoRepair(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := &pacer{rate: minRate, blockTurn: make(chan struct{}, 1)}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		for range 100 {
+			go func() { _, _, _ = p.waitForBlockTurn(ctx) }()
+		}
+		synctest.Wait()
+		start := time.Now()
+		if _, _, err := p.waitForTurn(ctx); err != nil || time.Since(start) > p.getTransferTime(minResponseBytes) {
+			t.Errorf("a request has waited for %s with error %v, expected the time of two requests for blocks", time.Since(start), err)
+		}
+	})
 }

@@ -31,12 +31,12 @@ func (s *Service) FetchRecords(ctx context.Context, requested storage.RecordRang
 		request.GetRecords().Records = append(request.GetRecords().Records, uint64(id))
 	}
 	if requested.IsBackground {
-		maxBytes := maxResponseBytes
+		waitForTurn := s.pacer.waitForTurn
 		if requested.Table == storage.TableBlocks {
-			maxBytes = minResponseBytes // The store sends many such requests at a time.
+			waitForTurn = s.pacer.waitForBlockTurn
 		}
-		byteLimit, err := s.pacer.waitForTurn(ctx, maxBytes)
-		defer func() { s.pacer.chargeResponse(time.Now(), byteLimit, countBytes(verified)) }()
+		byteLimit, reservedBytes, err := waitForTurn(ctx)
+		defer func() { s.pacer.chargeResponse(time.Now(), reservedBytes, countBytes(verified)) }()
 		if err != nil {
 			return nil, err
 		}

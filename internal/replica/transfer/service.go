@@ -60,7 +60,7 @@ type metrics struct {
 // New returns a service without connections. Its requests wait for Connect.
 func New(logger *slog.Logger, registerer prometheus.Registerer) *Service {
 	factory := promauto.With(registerer)
-	return &Service{Budget: &Budget{rate: minRate}, pacer: pacer{rate: minRate}, logger: logger, connected: make(chan struct{}), metrics: metrics{
+	return &Service{Budget: &Budget{rate: minRate}, pacer: pacer{rate: minRate, blockTurn: make(chan struct{}, 1)}, logger: logger, connected: make(chan struct{}), metrics: metrics{
 		receivedBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "custody_storage_fetched_bytes_total", Help: "Bytes of finalized blocks, snapshots and stored records received from peers.",
 		}),
