@@ -66,7 +66,17 @@ The party now limits its own background fetches by its own round trips. Each fig
 
 ## Measurements
 
-[Performance](../docs/performance.md#a-long-log) has the table. These are the things that it does not say.
+These runs preceded [the faster fetches](joiner-speed.md). They had 16 cores, three rounds, and the workload that [Performance](../docs/performance.md#a-long-log) describes.
+
+| Payouts in the log | 10^6 | 10^7 | 10^8 |
+|---|--:|--:|--:|
+| a party with an empty disk counts again | 1.7–2.0 s | 1.5–2.2 s | 1.6–2.2 s, in two runs |
+| the same with the previous release | 3.9–4.4 s | 11.7–12.3 s | not run |
+| a killed replica counts again | 0.43–0.53 s | 0.57–0.69 s | 0.52–0.76 s |
+| p99, beside 2% of old IDs and 500 monitors | 156–166 ms | 171–194 ms | 178–257 ms |
+| p99 once each receipt needs the joiner | 173–181 ms | 240–249 ms | 242–275 ms |
+| the same with 2% of old IDs | 161–166 ms | 379–398 ms | 553–592 ms |
+| it has its index; it is complete | 8 s; 28 s | 20 s; 62 s | not measured |
 
 - `BenchmarkLoad` had `-duration 12s`. The two smaller sizes ran at the same time, on 16 cores each and on one disk. The previous release had all its filters in memory, and used scalar arithmetic on that processor. Its p99 was 156 to 159 ms, and 292 and 326 ms in the first run. It needed 158 to 225 MiB, restarted in 0.47 to 1.18 s, and was complete after 17 and 59 s.
 - So the fixed memory costs 10 to 40 ms of p99 when seven parties share one disk. The release's p99 with five parties was 158 to 167 ms, because it had all entries by then.
