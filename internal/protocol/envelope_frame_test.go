@@ -169,15 +169,16 @@ func requireRoundTrip(t *testing.T, envelope *protocol.Envelope) {
 // requireOpenings decodes the last opening and every second one before it.
 func requireOpenings(t *testing.T, envelope *protocol.Envelope) {
 	t.Helper()
-	var offsets []int
-	var expected [][]byte
+	var actual, expected []protocol.Request
 	for position := (len(envelope.Requests) - 1) % 2; position < len(envelope.Requests); position += 2 {
-		offsets, expected = append(offsets, envelope.Requests[position].OpeningOffset), append(expected, envelope.Requests[position].Opening)
+		request := envelope.Requests[position]
+		actual, expected = append(actual, protocol.Request{ID: request.ID, KeyID: request.KeyID, OpeningOffset: request.OpeningOffset}), append(expected, request)
 	}
-	if openings, err := protocol.DecodeOpenings(envelope.Frame, offsets); err != nil || !reflect.DeepEqual(openings, expected) {
-		t.Fatalf("the openings of envelope %q are %q, with the error %v", envelope.Bytes, openings, err)
+	if err := protocol.DecodeOpenings(envelope.Frame, actual); err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("the requests of envelope %q are %v, with the error %v", envelope.Bytes, actual, err)
 	}
-	if _, err := protocol.DecodeOpenings(envelope.Frame, []int{offsets[0] + 1}); err == nil {
+	actual[0].OpeningOffset++
+	if err := protocol.DecodeOpenings(envelope.Frame, actual[:1]); err == nil {
 		t.Fatalf("envelope %q has an opening inside of another", envelope.Bytes)
 	}
 }

@@ -7,63 +7,67 @@ import (
 	"github.com/purlane/custody/internal/protocol/textcode"
 )
 
-const maxEncodedRequestSize = 1 + MaxRequestIDSize + 1 + MaxNameSize + 2 + SaltSize + MaxMessageSize
-
-// DecodeOpenings returns the salt and message at each of offsets, which are Request.OpeningOffset values in
-// ascending order. It is for packed frames that ParseFrame has accepted before. Unlike DecodeFrame, it
-// stops after the last of offsets, and only measures the other messages.
-func DecodeOpenings(frame []byte, offsets []int) ([][]byte, error) {
+// DecodeOpenings sets the Opening of each of requests, which have their ID, KeyID and OpeningOffset, and ascend by that.
+// It is for packed frames that ParseFrame has accepted before. Unlike DecodeFrame, it stops after the last
+// of requests, and only measures the IDs and the other messages.
+func DecodeOpenings(frame []byte, requests []Request) error {
 	if !IsPackedFrame(frame) {
-		return nil, errMalformedFrame
+		return errMalformedFrame
 	}
 	decoder, err := newFrameDecoder(frame)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	// The IDs of a request refer to those of the previous one, so two buffers alternate.
-	var requests [2]Request
-	capacity := min(decoder.size, maxEncodedRequestSize)
-	buffers := [2][]byte{make([]byte, 0, capacity), make([]byte, 0, capacity)}
-	openings, offset := make([][]byte, 0, len(offsets)), len(decoder.envelope.Bytes)
-	for position := 0; position < decoder.requestCount && len(openings) < len(offsets); position++ {
-		request := &requests[position%2]
-		data := decoder.appendIDs(buffers[position%2], request, &requests[1-position%2])
-		offset += len(data)
-		if offset != offsets[len(openings)] {
-			offset += decoder.skipOpening(request)
+	// The buffer starts with the two bytes in which appendOpening states the size.
+	const sizeBytes = 2
+	buffer := make([]byte, sizeBytes, sizeBytes+min(decoder.size, SaltSize+MaxMessageSize))
+	offset := len(decoder.envelope.Bytes)
+	for position := 0; position < decoder.requestCount && len(requests) > 0; position++ {
+		idSize := skipID(decoder.reader)
+		keyIDSize := skipID(decoder.reader)
+		offset += 1 + idSize + 1 + keyIDSize + sizeBytes
+		if offset != requests[0].OpeningOffset {
+			offset += decoder.skipOpening(idSize, keyIDSize)
 			continue
 		}
-		decoder.appendOpening(data, request)
-		for len(openings) < len(offsets) && offsets[len(openings)] == offset {
-			openings = append(openings, bytes.Clone(request.Opening))
+		decoded := Request{ID: requests[0].ID, KeyID: requests[0].KeyID, OpeningOffset: sizeBytes}
+		decoder.appendOpening(buffer, &decoded)
+		for ; len(requests) > 0 && requests[0].OpeningOffset == offset; requests = requests[1:] {
+			requests[0].Opening = bytes.Clone(decoded.Opening)
 		}
-		offset += len(request.Opening)
+		offset += len(decoded.Opening)
 	}
 	if !decoder.reader.IsValid() {
-		return nil, errMalformedFrame
+		return errMalformedFrame
 	}
-	if len(openings) < len(offsets) {
-		return nil, fmt.Errorf("envelope has no salt and message at offset %d", offsets[len(openings)])
+	if len(requests) > 0 {
+		return fmt.Errorf("envelope has no salt and message at offset %d", requests[0].OpeningOffset)
 	}
-	return openings, nil
+	return nil
+}
+
+// skipID returns the size of the ID that unpackID would append.
+func skipID(reader *textcode.Reader) int {
+	sharedCount := int(reader.ReadBits(sharedPrefixBits))
+	return sharedCount + reader.SkipText()
 }
 
 // skipOpening returns the number of bytes that appendOpening would append.
-func (d *frameDecoder) skipOpening(request *Request) int {
+func (d *frameDecoder) skipOpening(idSize, keyIDSize int) int {
 	size := len(d.readSalt())
 	switch {
 	case d.isPrivate && d.reader.ReadBits(1) == 1:
-		return size + skipMembers(d.reader, privateTemplate[:], d.reader.ReadBits(privateMemberBits), request) + len(privatePayoutSuffix)
+		return size + skipMembers(d.reader, privateTemplate[:], d.reader.ReadBits(privateMemberBits), idSize, keyIDSize) + len(privatePayoutSuffix)
 	case d.reader.ReadBits(1) == 1:
 		presence := d.reader.ReadBits(optionalMemberBits)
-		return size + skipMembers(d.reader, payoutTemplate[:], presence, request) + len(getPayoutSuffix(presence))
+		return size + skipMembers(d.reader, payoutTemplate[:], presence, idSize, keyIDSize) + len(getPayoutSuffix(presence))
 	default:
 		return size + len(d.reader.ReadBytes(uint(d.reader.ReadBits(messageSizeBits))))
 	}
 }
 
 // skipMembers returns the number of bytes that unpackMembers would append.
-func skipMembers(reader *textcode.Reader, template []templateMember, presence uint64, request *Request) (size int) {
+func skipMembers(reader *textcode.Reader, template []templateMember, presence uint64, idSize, keyIDSize int) (size int) {
 	for i := range template {
 		member := &template[i]
 		if presence&member.presenceBit != member.presenceBit {
@@ -74,9 +78,9 @@ func skipMembers(reader *textcode.Reader, template []templateMember, presence ui
 		case fromText:
 			size += reader.SkipText()
 		case fromKeyID:
-			size += len(request.KeyID)
+			size += keyIDSize
 		case fromRequestID:
-			size += len(request.ID)
+			size += idSize
 		case fromBlindingID, fromHash:
 			var text [2 * instructionHashSize]byte
 			size += len(appendBinaryMember(reader, text[:0], member.source))

@@ -9,27 +9,28 @@ import (
 
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
 )
 
 // ReadOpenings returns a copy of the salt and message of each entry at indexes, from the local files. That is nil
 // for an entry that is no request, and for ErrMessageUnavailable. In any order of indexes, it reads each envelope once.
 func (s *Store) ReadOpenings(indexes []uint64) ([][]byte, error) {
-	locators, order := make([]locator, len(indexes)), make([]int, 0, len(indexes))
+	leaves, order := make([]*leaf, len(indexes)), make([]int, 0, len(indexes))
 	for i, index := range indexes {
 		found, err := s.readLeaf(index)
 		if err != nil {
 			return nil, err
 		}
-		if locators[i] = found.opening; found.opening.length > 0 {
+		if leaves[i] = found; found.opening.length > 0 {
 			order = append(order, i)
 		}
 	}
 	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(indexes[a], indexes[b]) })
 	openings := make([][]byte, len(indexes))
-	var group []locator
+	var group []*leaf
 	for rank, i := range order {
-		group = append(group, locators[i])
-		if rank+1 < len(order) && locators[order[rank+1]].hasSameEnvelope(locators[i]) {
+		group = append(group, leaves[i])
+		if rank+1 < len(order) && leaves[order[rank+1]].opening.hasSameEnvelope(leaves[i].opening) {
 			continue
 		}
 		decoded, err := s.readEnvelopeOpenings(group)
@@ -48,22 +49,29 @@ func (l locator) hasSameEnvelope(other locator) bool {
 	return l.height == other.height && l.position == other.position
 }
 
-// readEnvelopeOpenings returns a copy of what each of locators addresses. They ascend within one envelope.
+// readEnvelopeOpenings returns a copy of the opening of each of leaves. They ascend within one envelope.
 // Few readers share an older block, so its frame is decoded only as far as they need.
-func (c *chainStore) readEnvelopeOpenings(locators []locator) ([][]byte, error) {
-	height, position := locators[0].height, int(locators[0].position)
+func (c *chainStore) readEnvelopeOpenings(leaves []*leaf) ([][]byte, error) {
+	height, position := leaves[0].opening.height, int(leaves[0].opening.position)
 	block, err := c.readBlockWithEnvelope(height, position)
 	if err != nil {
 		return nil, err
 	}
+	openings := make([][]byte, len(leaves))
 	if frame := block.frames[position]; protocol.IsPackedFrame(frame) && !c.blocks.isCached(height) {
-		offsets := make([]int, len(locators))
-		for i := range locators {
-			offsets[i] = int(locators[i].offset)
+		requests := make([]protocol.Request, len(leaves))
+		for i, found := range leaves {
+			entry, err := receipt.ParseRequestEntry(found.data)
+			if err != nil {
+				return nil, err
+			}
+			requests[i] = protocol.Request{ID: entry.RequestID, KeyID: entry.KeyID, OpeningOffset: int(found.opening.offset)}
 		}
-		openings, err := protocol.DecodeOpenings(frame, offsets)
-		if err != nil {
+		if err := protocol.DecodeOpenings(frame, requests); err != nil {
 			return nil, c.checkMessageRead(height, durable.NewCorruptError("envelope %d of block %d: %w", position, height, err))
+		}
+		for i := range requests {
+			openings[i] = requests[i].Opening
 		}
 		return openings, nil
 	}
@@ -71,9 +79,8 @@ func (c *chainStore) readEnvelopeOpenings(locators []locator) ([][]byte, error) 
 	if err != nil {
 		return nil, c.checkMessageRead(height, err)
 	}
-	openings := make([][]byte, len(locators))
-	for i := range locators {
-		opening, err := locators[i].selectBytes(envelope)
+	for i, found := range leaves {
+		opening, err := found.opening.selectBytes(envelope)
 		if err != nil {
 			return nil, err
 		}
