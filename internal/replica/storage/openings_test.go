@@ -80,6 +80,26 @@ func TestInterleavedOpeningsReadEachEnvelopeOnce(t *testing.T) {
 	}
 }
 
+// A check of the store has a reader for each core.
+func TestAlternatingReadersDecodeEachEnvelopeOnce(t *testing.T) {
+	const envelopeSize, maxByteCount = protocol.MaxEnvelopeRequests, 4 << 20
+	store, expected := buildPayoutStore(t, 3, envelopeSize)
+	assert.RequireValue(store.ReadEntry(0)) // The first read hashes the tree.
+	readers := []*Reader{store.NewReader(t.Context(), ReachLocal), store.NewReader(t.Context(), ReachLocal)}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for i := range 128 {
+		index := i%2*2*envelopeSize + i
+		if records := assert.RequireValue(readers[i%2].ReadRecords([]uint64{uint64(index)})); !bytes.Equal(records[0].Attachment, expected[index]) {
+			t.Fatalf("entry %d has the opening %q, expected %q", index, records[0].Attachment, expected[index])
+		}
+	}
+	runtime.ReadMemStats(&after)
+	if byteCount := after.TotalAlloc - before.TotalAlloc; byteCount > maxByteCount {
+		t.Errorf("two readers of one envelope each allocated %d bytes, expected at most %d", byteCount, maxByteCount)
+	}
+}
+
 // BenchmarkScatteredOpenings reads random entries of 131,072, whose blocks are not cached.
 func BenchmarkScatteredOpenings(b *testing.B) {
 	const entryCount = 1 << 17

@@ -20,6 +20,8 @@ type Reader struct {
 	*logReader
 	chain *chainStore
 	index *requestIndex
+	// lastLocal serves consecutive messages from one stored block. Concurrent readers would evict each other's from the store's cache.
+	lastLocal atomic.Pointer[storedBlock]
 	// lastFetched serves consecutive messages from one block of a source. It is not verified.
 	lastFetched atomic.Pointer[storedBlock]
 	// archiver may be nil. It and the next two fields serve ReadRequestEnvelope.
@@ -94,7 +96,7 @@ func (s *Store) FetchOpenings(ctx context.Context, indexes []uint64) [][]byte {
 // readOpening returns the salt and message of a request.
 func (r *Reader) readOpening(request *leaf) ([]byte, error) {
 	opening := request.opening
-	envelope, cause := r.chain.ReadEnvelope(opening.height, int(opening.position))
+	envelope, cause := r.readLocalEnvelope(opening)
 	if cause == nil {
 		return opening.selectBytes(envelope)
 	}
@@ -121,6 +123,18 @@ func (r *Reader) readOpening(request *leaf) ([]byte, error) {
 		return nil, fmt.Errorf("%w: %w", cause, err)
 	}
 	return verified, nil
+}
+
+func (r *Reader) readLocalEnvelope(opening locator) (envelope []byte, err error) {
+	block := r.lastLocal.Load()
+	if block == nil || block.Block.Height != opening.height || int(opening.position) >= len(block.frames) {
+		if block, err = r.chain.readBlockWithEnvelope(opening.height, int(opening.position)); err != nil {
+			return nil, err
+		}
+		r.lastLocal.Store(block)
+	}
+	envelope, err = block.decodeEnvelope(int(opening.position))
+	return envelope, r.chain.checkMessageRead(opening.height, err)
 }
 
 // verifyOpening returns the salt and message of request from an unverified block.
