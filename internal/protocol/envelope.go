@@ -11,7 +11,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/purlane/custody/internal/crypto/curve"
-	"github.com/purlane/custody/internal/tlog/treehash"
+	"github.com/purlane/custody/internal/crypto/sha2"
 )
 
 // Limits of one envelope.
@@ -178,9 +178,7 @@ func hashContent(content []byte, requests []Request) (contentHash [sha256.Size]b
 	if content[0] < privateEnvelopeVersion {
 		return sha256.Sum256(content), nil
 	}
-	commitments = treehash.ComputeCommitments(len(requests), func(position int) (salt, message []byte) {
-		return nil, content[requests[position].OpeningOffset:][:len(requests[position].Opening)]
-	})
+	commitments = computeCommitments(content, requests)
 	const flushSize = 4 << 10
 	hash, buffer, offset := sha256.New(), make([]byte, 0, min(len(content), 2*flushSize)), 0
 	for position := range requests {
@@ -202,7 +200,15 @@ func (e *Envelope) ListCommitments() [][sha256.Size]byte {
 	if e.commitments != nil {
 		return e.commitments
 	}
-	return treehash.ComputeCommitments(len(e.Requests), func(position int) (salt, message []byte) { return nil, e.Requests[position].Opening })
+	return computeCommitments(e.Bytes, e.Requests)
+}
+
+func computeCommitments(content []byte, requests []Request) [][sha256.Size]byte {
+	commitments := make([][sha256.Size]byte, len(requests))
+	sha2.Sum256All(commitments, func(input []byte, position int) []byte {
+		return append(input, content[requests[position].OpeningOffset:][:len(requests[position].Opening)]...)
+	})
+	return commitments
 }
 
 // GetCommitment is one element of ListCommitments.
