@@ -63,3 +63,8 @@ The same machines had 100 Mbit/s for each party. One client sent 30,000 payouts/
 
 **The regression is real.** The first second was slower in each pair of runs, with a median of 604 ms against 316. In one run the latency stayed near 1 s until the load ended, and I did not find why.
 The parties had more steal time in each run of `59490f2`, but its best run had the most. The suspected cause is still the first grant of 2,048 credits, and is still not traced. The [bug's file](bugs/cold-start-on-slow-links.md) has later experiments in the queue model.
+
+## A second series
+
+The question is whether the [cheaper arithmetic](goodput.md) and the later credits bring the worst window under 1 s, with the cold start, for payouts and for private payouts.
+The set-up is the one above, and the two kinds alternate.
