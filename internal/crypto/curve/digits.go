@@ -65,16 +65,6 @@ func (s *scalarLanes) gatherWindows(position uint) uint64 {
 // packSigns moves the lowest bit of byte i, which has no other, to bit i.
 func packSigns(signBits uint64) laneMask { return laneMask(signBits * 0x0102040810204080 >> 56) }
 
-// getDigits returns the digit at index of each scalar. It is recodeWindow on each byte
-// of a word, so windowBits is at most 7.
-func (s *scalarLanes) getDigits(index, windowBits uint) laneDigits {
-	windows := s.gatherWindows(index * windowBits)
-	windowBits %= 8
-	signBits := windows >> windowBits & lowBits
-	windows = (windows ^ signBits*0xff) & (lowBits<<windowBits - lowBits)
-	return laneDigits{(windows + lowBits) >> 1 & (0x7f * lowBits), packSigns(signBits)}
-}
-
 // getCenteredDigits returns the window at index of each scalar, less (2^windowBits − 1)/2, in constant
 // time. Such a digit is never 0: it is ±(magnitude + 1/2). windowBits is at most 8.
 func (s *scalarLanes) getCenteredDigits(index, windowBits uint) laneDigits {

@@ -85,6 +85,16 @@ func broadcastDigit(magnitude uint8) laneDigits {
 	return laneDigits{magnitudes: uint64(magnitude) * lowBits}
 }
 
+// getDigits returns the digit at index of each scalar. It is recodeWindow on each byte
+// of a word, so windowBits is at most 7.
+func (s *scalarLanes) getDigits(index, windowBits uint) laneDigits {
+	windows := s.gatherWindows(index * windowBits)
+	windowBits %= 8
+	signBits := windows >> windowBits & lowBits
+	windows = (windows ^ signBits*0xff) & (lowBits<<windowBits - lowBits)
+	return laneDigits{(windows + lowBits) >> 1 & (0x7f * lowBits), packSigns(signBits)}
+}
+
 // multiplyLanes multiplies each lane of p, which is reduced, by its scalar. Further active lanes
 // repeat the last one. It overwrites w.operand.
 func (w *workspace) multiplyLanes(p *pointLanes, scalars []Scalar) {
