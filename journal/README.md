@@ -97,6 +97,8 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Monitor and audit: proving forks without blaming the honest](monitor.md)
 - [Following a busy key](key-following.md)
 - [Auditing from a checkpoint](audit-from-checkpoint.md)
+- [Readers that do not pay for history](readers-without-history.md)
+- [Ten thousand monitors](ten-thousand-monitors.md)
 
 ## Operating
 
@@ -131,6 +133,8 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [The applying stage, and the cost of a block](block-cost.md)
 - [The servers' CPU time for each payout](server-cpu-time.md)
 - [The latency and cost of lookups](lookup-cost.md)
+- [The CPU time of retries and lookups](lookup-cpu-time.md)
+- [The time of every command and route](command-times.md)
 - [Capacity on one machine](capacity.md)
 - [The whole service on real networks](real-networks.md)
 - [Measuring CometBFT and Tessera](peers.md)
