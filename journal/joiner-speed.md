@@ -45,7 +45,8 @@ The old blocks are fetched during its last merges. These are single runs of `Ben
 So it gains nothing with the scaled-down memory of the large-log benchmark, where few runs get a filter anyway. I had expected the ordinary rule to write 350 bytes a pair there, as in a growing log. But merges that are behind take more runs at a time.
 The first two rows are what a real party has.
 
-**The archive does not reach the speed of the link,** which would be 5 million entries a second. A pair passes through about 9 merges in ten years, at about 80 ns each, and six of those are merges of partitions, which run one at a time.
+**The archive does not reach the speed of the link,** which would be 5 million entries a second. `BenchmarkArchive` restored 10^8 entries at 2.7, 2.0 and 1.8 million a second, on four cores with a busy disk and without payouts.
+That includes the last merges and all filters. The earlier 2.2 million were measured with 8 million entries, which need no merge of a partition, so the estimate for ten years has not improved. A pair passes through about 9 merges in ten years, at about 80 ns each, and six of those are merges of partitions, which run one at a time.
 That is about 2 million entries a second on one core. Merging several partitions at a time would need more free space, and was not built.
 
 ## Other checks

@@ -47,10 +47,8 @@ func (s *Service) FetchRecords(ctx context.Context, requested storage.RecordRang
 		if err != nil || len(records) == 0 {
 			return absent, err
 		}
-		if err := verify(records); errors.Is(err, storage.ErrUnprovenRequest) && ctx.Err() != nil {
-			return complete, nil // The caller has abandoned the fetch, which must not lower the peer's rank.
-		} else if errors.Is(err, storage.ErrUnprovenRequest) {
-			return absent, nil
+		if err := verify(records); errors.Is(err, storage.ErrUnprovenRequest) {
+			return judgeUnproven(ctx), nil
 		} else if err != nil {
 			return absent, err
 		}
@@ -64,6 +62,14 @@ func (s *Service) FetchRecords(ctx context.Context, requested storage.RecordRang
 		return nil, ctx.Err()
 	}
 	return verified, err
+}
+
+// judgeUnproven ends a fetch that its caller has abandoned, which must not lower the peer's rank.
+func judgeUnproven(ctx context.Context) completeness {
+	if ctx.Err() != nil {
+		return complete
+	}
+	return absent
 }
 
 // FetchArchivedHeight implements storage.Peers. It returns the third-highest answer.
