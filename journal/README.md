@@ -171,3 +171,4 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Model review of the joiner and of old envelopes, as built](review-joiner.md)
 - [Model review of derived keys and paged snapshots](review-derived-keys.md)
 - [Model review of approvals and scoped tokens](review-approvals.md)
+- [Model review of the manual, by a first-time reader](review-manual.md)

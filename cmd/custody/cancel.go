@@ -23,7 +23,7 @@ type cancelCommand struct {
 
 func (*cancelCommand) Help() string {
 	return "Prints the proof as one line of JSON, which `custody verify` checks. " +
-		"Exit code 0: the ID is cancelled, and the payout may be issued under a new ID. " +
+		"Exit code 0: the ID is cancelled, and the payout may be issued once under a new ID, with the same replaces. " +
 		"Exit code 2: the ID is signed, and the line is its receipt. " +
 		"Exit code 3: the ID is logged with a payout of another amount, or to another valid IBAN, than the expected one, and its payee is not hidden. " +
 		"Exit code 1: nothing is decided, also if the logged payout differs but may pay the expected amount to the expected payee."
@@ -34,8 +34,8 @@ type conflictError struct{ requestID, difference string }
 
 func (e conflictError) Error() string {
 	return fmt.Sprintf("request_id %q is logged with another payout, so yours is not signed and never will be under this ID: %s\n"+
-		"if you did not issue the logged payout, the submitter's key or token is stolen: have its payouts voided, and give yours a new ID, "+
-		"unless you have already signed a replacement for it\nif the logged payout names your payee, what a bank pays for it counts towards the debt", e.requestID, e.difference)
+		"if you did not issue the logged payout, the submitter's key or token is stolen: have its payouts voided\n"+
+		"follow \"A request ID conflict\" in docs/runbook.md before you use a new ID, because the logged payout or one under another ID may pay the same debt", e.requestID, e.difference)
 }
 
 func (conflictError) ExitCode() int { return 3 }
@@ -186,5 +186,5 @@ func reportSigned(request expectedRequest, signed *receipt.Receipt) error {
 		return negativeResult(fmt.Sprintf("request_id %q is signed with the expected payee and amount, but differs in an optional field: %s\n"+
 			"a bank may pay it, so do not issue the payout again, except as a replacement", request.RequestID, difference))
 	}
-	return negativeResult(fmt.Sprintf("request_id %q is signed with the expected message, and cannot be cancelled; do not issue the payout again", request.RequestID))
+	return negativeResult(fmt.Sprintf("request_id %q is signed with the expected message, and cannot be cancelled; do not issue the payout again, except as a replacement", request.RequestID))
 }

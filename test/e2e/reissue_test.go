@@ -60,6 +60,7 @@ func TestProcedures(t *testing.T) {
 	runCheck("InitiationGoesThroughClusterAndLedger", checkInitiationGoesThroughClusterAndLedger)
 	runCheck("ImportOfReplacementIDPaysEachDebtOnce", checkImportOfReplacementIDPaysEachDebtOnce)
 	runCheck("ForeignMessagesLeaveEachDebtPaidOnce", checkForeignMessagesLeaveEachDebtPaidOnce)
+	runCheck("ConflictProcedurePaysEachDebtOnce", checkConflictProcedurePaysEachDebtOnce)
 	runCheck("InspectReportsAnEarlierRejection", checkInspectReportsAnEarlierRejection)
 	runCheck("InspectReportsTheQuorumAfterARejection", checkInspectReportsTheQuorumAfterARejection)
 }

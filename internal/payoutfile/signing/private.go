@@ -54,7 +54,7 @@ func FetchWholeReceipt(ctx context.Context, signer PayoutSigner, record client.R
 // checkSameInstruction is checkSameDebt for a first payout of which the lookup shows only a hash. It
 // can confirm only an unchanged instruction, by asking for the first payout's receipt with it.
 func (r *signingRun) checkSameInstruction(ctx context.Context, first *receipt.Receipt, replacement *receipt.Payout) (reason, err error) {
-	reason = fmt.Errorf("replaces is %q, and the row was not sent: that payout has another instruction, which no party can show, so it may belong to another debt", replacement.Replaces)
+	reason = fmt.Errorf("replaces is %q, and the row was not sent: that payout is private, and its payee, accounts or reference may differ from this row's, so it may belong to another debt", replacement.Replaces)
 	guess, err := receipt.ParsePayout(first.Message)
 	signer, hasSecret := r.options.Signer.(PayoutSigner)
 	if err != nil || !hasSecret || replacement.Scheme == "" {
