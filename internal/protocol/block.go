@@ -156,4 +156,6 @@ const (
 	BlockInvalid
 	// BlockPending means that the replica is still fetching envelopes.
 	BlockPending
+	// BlockSpooling means that the replica holds all envelopes, and waits only for its spool's fsync.
+	BlockSpooling
 )

@@ -21,8 +21,8 @@ type rewrittenProposal struct {
 	frame []byte
 }
 
-// findRewrite rewrites each block once, for whichever link sends it first. The
-// replica proposes on top of its own blocks, so a rewrite replaces the parent too.
+// findRewrite rewrites each block once, for whichever link sends it first. The replica proposes
+// on top of its own blocks, so a rewrite replaces the parent too. An unaltered block keeps frame, signed or not.
 func (p *Proxy) findRewrite(block *protocol.Block, frame []byte) *rewrittenProposal {
 	p.rewriteMutex.Lock()
 	defer p.rewriteMutex.Unlock()
@@ -32,10 +32,13 @@ func (p *Proxy) findRewrite(block *protocol.Block, frame []byte) *rewrittenPropo
 			block.Parent = parent.block.ComputeDigest()
 		}
 		p.alterBlock(block)
+		p.rewrites[digest] = &rewrittenProposal{block: block}
 		if block.ComputeDigest() != digest {
-			frame = p.signProposal(block)
+			p.rewrites[digest].frame = p.signProposal(block)
 		}
-		p.rewrites[digest] = &rewrittenProposal{block, frame}
+	}
+	if rewrite := p.rewrites[digest]; rewrite.frame == nil {
+		return &rewrittenProposal{rewrite.block, frame}
 	}
 	return p.rewrites[digest]
 }

@@ -26,7 +26,7 @@ import (
 func (e *Epoch) assembleSigning() {
 	e.collector = checkpoint.NewCollector(checkpoint.Config{
 		Membership: e.membership, Self: e.self, CosignerKey: e.config.Replica.CosignerKey, Sender: e.controlMesh, TimestampBound: e.timestampBound,
-		GetRoundTrip: func() time.Duration { return e.ordering.GetStatus().RoundTrip },
+		GetRoundTrip: func() time.Duration { return e.ordering.GetStatus().VoteRoundTrip },
 		IsCaughtUp:   func() bool { return e.IsCaughtUp() || e.chain.HasEpochEnded() },
 	})
 	saved, err := e.readSavedCheckpoint()

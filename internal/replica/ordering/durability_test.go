@@ -93,7 +93,9 @@ func (o *outputObserver) observeMessage(sender protocol.PartyID, message consens
 	case *consensus.Query:
 		o.challenges[message.Challenge] = true
 	case *consensus.Proposal:
-		o.checkVoteIsDurable(sender, message.Signature, "sent a proposal")
+		if message.IsSigned() {
+			o.checkVoteIsDurable(sender, message.Signature, "sent a proposal")
+		}
 	case *consensus.Vote:
 		if message.Signer == sender {
 			o.checkVoteIsDurable(sender, message.Signature, "sent a message")

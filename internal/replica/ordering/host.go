@@ -88,11 +88,10 @@ type Host struct {
 
 	// blocks is the input of appendBlocks. It has room for every block that the mempool has not seen applied.
 	blocks chan completeBlock
-	// writeVotes records the Sequence of the last durable output, and then sends sequenceSignal.
-	durableSequence atomic.Uint64
-	sequenceSignal  chan struct{}
-	// syncDuration is that of the last fsync of the vote log, until the loop has taken it.
-	syncDuration atomic.Int64
+	// writeVotes records the Sequence of the last durable output, and then sends sequenceSignal
+	// to appendBlocks and syncSignal to the loop.
+	durableSequence            atomic.Uint64
+	sequenceSignal, syncSignal chan struct{}
 
 	// headerRequests and ranges are the inputs of fetchHeaders and fetchRanges. They never block the loop.
 	headerRequests chan uint64
@@ -127,7 +126,7 @@ func New(configuration Config, last protocol.FinalizedBlock) (_ *Host, err error
 		outputs: make(chan consensus.Output, maxPendingOutputs), spoolBatches: make(chan spoolBatch, 1),
 		headerRequests: make(chan uint64, 1), ranges: make(chan []protocol.EnvelopeLocation, maxOpenRanges),
 		blocks: make(chan completeBlock, mempool.MaxQueuedBlocks), sequenceSignal: make(chan struct{}, 1),
-		durableSignal: make(chan struct{}, 1),
+		durableSignal: make(chan struct{}, 1), syncSignal: make(chan struct{}, 1),
 		loop: loopState{
 			pool:          mempool.New(poolConfig, now),
 			prepared:      make(map[protocol.Digest]*state.Prepared),

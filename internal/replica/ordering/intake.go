@@ -74,7 +74,7 @@ func (h *Host) reportWait(digest protocol.Digest, resolution mempool.Resolution,
 	case resolution.NeedsEntries:
 		reportOld(oldPositions)
 	default:
-		time.AfterFunc(h.GetStatus().RoundTrip+health.SchedulingMargin, func() {
+		time.AfterFunc(h.GetStatus().VoteRoundTrip+health.SchedulingMargin, func() {
 			var isHeldBack bool
 			_ = h.callLoop(func() error { // A host that has stopped reports nothing.
 				isHeldBack = h.loop.pool.IsHeldBack(digest)

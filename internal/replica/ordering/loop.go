@@ -71,6 +71,8 @@ func (h *Host) runLoop(ctx context.Context) {
 			now = h.handleEvents(event)
 		case <-h.durableSignal:
 			now = h.handleEvents(h.takeChainProgress)
+		case <-h.syncSignal:
+			now = h.handleEvents(func(now time.Time) { h.loop.core.NotifyDurable(now, h.durableSequence.Load()) })
 		}
 		if next := h.dispatchOutputs(ctx, now); !next.Equal(deadline) {
 			deadline = next
@@ -116,10 +118,8 @@ func (h *Host) takeChainProgress(now time.Time) {
 // dispatchOutputs hands on the work of both cores and returns their earlier deadline.
 func (h *Host) dispatchOutputs(ctx context.Context, now time.Time) time.Time {
 	l := &h.loop
-	if duration := h.syncDuration.Swap(0); duration > 0 {
-		l.core.RecordSyncDuration(time.Duration(duration))
-	}
 	output := l.core.TakeOutput()
+	h.sendConsensus(output.ImmediateMessages)
 	if len(output.Finalized) > 0 {
 		l.deliveredHeight = output.Finalized[len(output.Finalized)-1].Block.Height
 		l.pool.AddFinalized(output.Finalized)
@@ -161,7 +161,7 @@ func (h *Host) dispatchOutputs(ctx context.Context, now time.Time) time.Time {
 func (h *Host) publishStatus(now time.Time) {
 	previous, current := h.GetStatus(), h.loop.core.GetStatus()
 	h.loop.pool.SetNetwork(mempool.Network{
-		RoundTrip: current.RoundTrip, Reachable: current.Reachable &^ current.SkippedLeaders,
+		RoundTrip: current.VoteRoundTrip, Reachable: current.Reachable &^ current.SkippedLeaders,
 		IsBehind: !current.CaughtUp, IsNeeded: !h.config.IsQuorumAhead(), IsLeader: current.Leader == h.config.Replica.Party,
 		Joiners: h.config.GetJoiners(),
 	})

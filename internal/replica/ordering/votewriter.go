@@ -114,7 +114,7 @@ func (w *voteWriter) addOutput(output consensus.Output) {
 	case lastIndex >= 0:
 		w.running[lastIndex].outputs = append(w.running[lastIndex].outputs, output)
 	default:
-		w.sendMessages(output)
+		w.host.sendConsensus(output.Messages)
 	}
 }
 
@@ -157,19 +157,19 @@ func collectRecords(outputs []consensus.Output) (records [][]byte, isReplacement
 func (w *voteWriter) releaseOutputs(ended *voteSync) {
 	now := time.Now()
 	w.lastDuration = now.Sub(ended.startedAt)
-	w.host.syncDuration.Store(int64(w.lastDuration))
 	for _, output := range ended.outputs {
-		w.sendMessages(output)
+		w.host.sendConsensus(output.Messages)
 		if len(output.Records) > 0 {
 			w.markerDueAt = now.Add(markerSyncDelay)
 			w.host.durableSequence.Store(output.Sequence)
 			wait.SendSignal(w.host.sequenceSignal)
 		}
 	}
+	wait.SendSignal(w.host.syncSignal)
 }
 
-func (w *voteWriter) sendMessages(output consensus.Output) {
-	for _, message := range output.Messages {
-		w.host.config.Consensus.Send(message.To, message.Data)
+func (h *Host) sendConsensus(messages []consensus.Outgoing) {
+	for _, message := range messages {
+		h.config.Consensus.Send(message.To, message.Data)
 	}
 }

@@ -41,7 +41,7 @@ func startWriter(t *testing.T) *writerFixture {
 	log, _, err := OpenVoteLog(directory, slog.New(slog.DiscardHandler))
 	assert.RequireNoError(t, err)
 	f := &writerFixture{t: t, stopped: make(chan error, 1)}
-	f.host = &Host{config: Config{Consensus: f}, voteLog: log, outputs: make(chan consensus.Output, maxPendingOutputs)}
+	f.host = &Host{config: Config{Consensus: f}, voteLog: log, outputs: make(chan consensus.Output, maxPendingOutputs), syncSignal: make(chan struct{}, 1)}
 	durabletest.SetSyncHook(t, directory, func(file *os.File) error {
 		held := heldSync{file, make(chan error, 1)}
 		f.mutex.Lock()
@@ -95,8 +95,8 @@ func (f *writerFixture) startOverlap() (first, second heldSync) {
 	f.queueOutput('a', 1)
 	f.expectState(200*time.Millisecond, 1, "", 0)[0].result <- nil
 	f.expectState(0, 1, "a", 1)
-	if duration := time.Duration(f.host.syncDuration.Load()); duration != 200*time.Millisecond {
-		f.t.Errorf("the writer reports an fsync of %s, expected 200ms", duration)
+	if len(f.host.syncSignal) == 0 {
+		f.t.Error("the writer has not signalled the end of the fsync to the loop")
 	}
 	f.queueOutput('b', 2)
 	f.expectState(0, 2, "a", 1)

@@ -34,10 +34,10 @@ func (c *Core) requestBackfill(state *fetchState, request BackfillRequest) {
 	if state == &c.chain.pipelineFetch && request == c.chain.deliveryFetch.request {
 		return
 	}
-	retryDelay := c.timing.roundTrip + timeoutMargin
+	retryDelay := c.timing.getVoteRoundTrip() + timeoutMargin
 	delay := retryDelay
 	if request != state.sent {
-		delay = c.timing.roundTrip/2 + minFetchSpacing
+		delay = c.timing.getVoteDelay() + minFetchSpacing
 	}
 	if c.hasReached(state.sentAt + delay) {
 		state.sent, state.sentAt = request, c.now

@@ -80,16 +80,17 @@ type Core struct {
 	sentProbe         Probe
 	sentProbeAt       instant
 	changeProbeBudget *rate.Limiter
-	// broadcastAt is the time of the last message to all peers.
+	// broadcastAt is when the last message to all peers left the host.
 	broadcastAt instant
 
-	term      termState
-	chain     chain
-	peers     [protocol.PartyCount + 1]peer
-	timing    timing
-	estimator marginEstimator
-	recovery  recovery
-	voteLog   voteLog
+	term       termState
+	chain      chain
+	peers      [protocol.PartyCount + 1]peer
+	timing     timing
+	estimator  marginEstimator
+	recovery   recovery
+	voteLog    voteLog
+	durability durability
 }
 
 // New restores a Core from stored and starts recovery. The host must call
@@ -234,6 +235,9 @@ func (c *Core) TakeOutput() Output {
 	c.compactVoteLog()
 	output := c.output
 	output.Sequence, output.RequiredSequence = c.advanceSequences()
+	if len(output.Records) > 0 {
+		c.addPendingOutput(&output)
+	}
 	output.NeedsSync, output.MayNeedSync = c.chain.needsSync, c.recovery.catchUpView == unknownView
 	output.Deadline = c.start.Add(c.deadline)
 	c.output = Output{}
@@ -261,6 +265,7 @@ func (c *Core) GetStatus() Status {
 		Reachable:      reachable,
 		SkippedLeaders: skipped,
 		RoundTrip:      c.timing.roundTrip,
+		VoteRoundTrip:  c.timing.getVoteRoundTrip(),
 		LeaderTimeout:  c.getStepTimeout(stepFinalization),
 	}
 }
@@ -281,9 +286,11 @@ func (c *Core) applyRules() {
 		c.changed, c.deadline = false, never
 		c.deliverFinalized()
 		c.advanceRecovery()
+		c.announceTerm()
 		c.castDueVotes()
 		if !c.changed {
 			c.updateDueTime()
+			c.updateSyncDelay()
 			c.updateMargin()
 			c.updateTargetTerm()
 			c.probePeers()
@@ -307,15 +314,20 @@ func (c *Core) scheduleAfter(delay time.Duration) instant {
 	return c.now + delay
 }
 
-// sendMessage queues message and returns its size.
+// sendMessage queues message behind all earlier records, and returns its size.
 func (c *Core) sendMessage(to protocol.PartySet, message Message) int {
 	if to == 0 {
 		return 0
 	}
-	if to == c.others {
-		c.broadcastAt = c.now
-	}
 	data := message.Marshal()
 	c.output.Messages = append(c.output.Messages, Outgoing{To: to, Data: data})
 	return len(data)
+}
+
+// sendImmediately queues message ahead of the vote log. It must contain no own vote that is not durable.
+func (c *Core) sendImmediately(to protocol.PartySet, message Message) {
+	if to == c.others {
+		c.broadcastAt = c.now
+	}
+	c.output.ImmediateMessages = append(c.output.ImmediateMessages, Outgoing{To: to, Data: message.Marshal()})
 }

@@ -39,6 +39,9 @@ type fixture struct {
 	// waitingSince is when an envelope became ready, or zero. Any block with an envelope has it.
 	waitingSince     time.Time
 	isQuorumFetching bool
+	// While isDiskStalled, no record becomes durable and unsynced collects the messages that wait.
+	isDiskStalled bool
+	unsynced      []Outgoing
 	// targets holds the term that each peer asks for.
 	targets [protocol.PartyCount + 1]uint64
 
@@ -166,8 +169,17 @@ func (f *fixture) takeOutput() {
 		f.records = nil
 	}
 	f.records, f.finalized = append(f.records, output.Records...), append(f.finalized, output.Finalized...)
-	for _, message := range output.Messages {
+	sendable := output.ImmediateMessages
+	if f.unsynced = append(f.unsynced, output.Messages...); !f.isDiskStalled {
+		sendable, f.unsynced = append(sendable, f.unsynced...), nil
+	}
+	for _, message := range sendable {
 		f.sent = append(f.sent, mustParse(message.Data))
+	}
+	if !f.isDiskStalled && output.Sequence > f.core.durability.sequence {
+		f.core.NotifyDurable(f.now, output.Sequence)
+		f.takeOutput()
+		f.lastOutput = output
 	}
 	if len(output.Finalized) > 0 {
 		f.core.NotifyStored(f.now, uint64(len(f.finalized)))
@@ -203,6 +215,10 @@ func listSent[T Message](f *fixture) []T {
 		}
 	}
 	return messages
+}
+
+func (f *fixture) listSignedProposals() []*Proposal {
+	return slices.DeleteFunc(listSent[*Proposal](f), func(proposal *Proposal) bool { return !proposal.IsSigned() })
 }
 
 func (f *fixture) expectVote(subject Subject, expected bool) {

@@ -89,13 +89,16 @@ type Output struct {
 	// Messages of this or any later Output.
 	Records        [][]byte
 	ReplaceRecords bool
-	// Sequence increases with each Output that has Records, and is 0 before the first.
+	// Sequence increases with each Output that has Records, and is 0 before the first. The
+	// host passes it to NotifyDurable.
 	Sequence uint64
 	// RequiredSequence is the Output whose Records must be durable before the host stores or
 	// serves any further block: a block's certificate can contain a vote from those Records.
 	RequiredSequence uint64
 	// Messages may be lost, reordered or duplicated.
 	Messages []Outgoing
+	// ImmediateMessages wait for no Records, so that a slow disk does not look like a faulty leader.
+	ImmediateMessages []Outgoing
 	// Finalized continues the chain with contiguous heights. The host marks
 	// their envelopes as finalized in Payloads before its next call.
 	Finalized []protocol.FinalizedBlock
@@ -149,6 +152,8 @@ type Status struct {
 	// RoundTrip is the round-trip time to the fourth-fastest peer, or zero until
 	// it has been measured.
 	RoundTrip time.Duration
+	// VoteRoundTrip adds the delay of slow disks, for an answer that waits for an fsync.
+	VoteRoundTrip time.Duration
 	// LeaderTimeout is the time from a ready envelope to its finalization above
 	// which this party suspects the leader.
 	LeaderTimeout time.Duration

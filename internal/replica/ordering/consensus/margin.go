@@ -10,7 +10,7 @@ import (
 
 const (
 	// responseTimeFactor is the number of response times in a margin. A finalization waits for
-	// the quorum three times, and each time for a running fsync or a paused host too.
+	// the quorum three times, and each time for a paused host too.
 	responseTimeFactor = 5
 	// expectedResponseTime is the highest response time of a quorum that is not slow.
 	expectedResponseTime = keepaliveInterval * 6 / 5
@@ -27,7 +27,7 @@ const (
 // marginEstimator raises the margin of the leader timeout while the quorum is slow. It measures
 // the response time: how long it takes until four voting peers have each sent a message, while
 // a finalization is due. A party has four honest peers, which send keepalives whatever the
-// leader does, so two faulty parties cannot make that time longer than those take.
+// leader and their disks do, so two faulty parties cannot make that time longer than those take.
 type marginEstimator struct {
 	// margin has decayed until decayedAt.
 	margin    time.Duration
@@ -55,7 +55,7 @@ func (c *Core) updateMargin() {
 	keepaliveAt := c.timing.dueAt + c.timing.getDelay()
 	if _, isEnvelopeDue := c.payloads.GetWaitingSince(nil); !isEnvelopeDue {
 		// A peer may have learned of the last finalization, or of the term, one delay later.
-		keepaliveAt += c.timing.getDelay()
+		keepaliveAt += c.timing.getVoteDelay()
 	}
 	if !c.hasVotingQuorum() || !c.hasReached(keepaliveAt) {
 		e.measuringSince = never
@@ -66,10 +66,7 @@ func (c *Core) updateMargin() {
 
 // getMeasuredMargin returns the margin that the current measurement would ask for if it ended now.
 func (c *Core) getMeasuredMargin() time.Duration {
-	return c.computeMargin(max(c.now-c.estimator.measuringSince, 0))
-}
-
-func (c *Core) computeMargin(responseTime time.Duration) time.Duration {
+	responseTime := max(c.now-c.estimator.measuringSince, 0)
 	return min(c.timing.roundTrip+responseTimeFactor*(responseTime-expectedResponseTime), maxMargin)
 }
 
@@ -90,10 +87,6 @@ func (c *Core) recordResponse(from protocol.PartyID) {
 	}
 	e.measuringSince, e.responders = c.now, 0
 }
-
-// RecordSyncDuration reports how long an fsync of the vote log took, which counts as a response
-// time. Three parties with slow disks would otherwise hear four fast peers, and replace every leader.
-func (c *Core) RecordSyncDuration(duration time.Duration) { c.raiseMargin(c.computeMargin(duration)) }
 
 // raiseMargin at most doubles the margin, so that a single outage gives a faulty leader little time.
 func (c *Core) raiseMargin(margin time.Duration) {

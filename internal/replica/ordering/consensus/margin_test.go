@@ -80,10 +80,10 @@ func TestSlowQuorumKeepsItsLeader(t *testing.T) {
 	}
 }
 
-// Three slow disks have raised the margins, and may have ended a term, when the leader and its successor become faulty.
+// Three slow disks have raised the timeouts when the leader and its successor become faulty.
 func TestFaultyLeadersBesideSlowDisksKeepPromisedLatency(t *testing.T) {
 	t.Parallel()
-	checkLatency := func(fsyncDelay time.Duration) error {
+	for _, fsyncDelay := range []time.Duration{100 * time.Millisecond, 200 * time.Millisecond} {
 		s := startCluster(t, 30*time.Millisecond)
 		slowDisks(s.hosts[4:], fsyncDelay)
 		measureLatencies(t, s, 2*time.Second)
@@ -91,14 +91,9 @@ func TestFaultyLeadersBesideSlowDisksKeepPromisedLatency(t *testing.T) {
 			h.withholdsProposals, h.withholdsSignatures = true, true
 		}
 		if p99 := getP99(measureLatencies(t, s, 10*time.Second)); p99 >= promisedLatency {
-			return fmt.Errorf("p99 is %s with fsyncs of %s, expected under %s", p99, fsyncDelay, promisedLatency)
+			t.Errorf("p99 is %s with fsyncs of %s, expected under %s", p99, fsyncDelay, promisedLatency)
 		}
-		return nil
 	}
-	if err := checkLatency(100 * time.Millisecond); err != nil {
-		t.Error(err)
-	}
-	suite.ExpectFailure(t, suite.KnownBug{Name: "faulty-leaders-beside-slow-disks"}, func() error { return checkLatency(200 * time.Millisecond) })
 }
 
 // The disks become slow under load, and their fsyncs drift out of phase, so no silence lasts a whole fsync.
@@ -117,12 +112,15 @@ func TestOnsetOfSlowDisksEndsNoTerm(t *testing.T) {
 	}
 }
 
-func TestMarginDecaysAfterSlowDisks(t *testing.T) {
+func TestMarginDecaysAfterStarvedHosts(t *testing.T) {
 	t.Parallel()
 	s := startCluster(t, 30*time.Millisecond)
-	slowDisks(s.hosts, 200*time.Millisecond)
+	for start := time.Duration(0); start < 3*time.Second; start += 300 * time.Millisecond {
+		for _, h := range s.hosts[4:] {
+			s.scheduleAction(start, func() { h.pauseFor(200 * time.Millisecond) })
+		}
+	}
 	measureLatencies(t, s, 3*time.Second)
-	slowDisks(s.hosts, 0)
 	raised := getHighestMargin(s.hosts)
 	measureLatencies(t, s, marginHalfLife)
 	if margin := getHighestMargin(s.hosts); raised < 10*timeoutMargin || margin < raised/3 || margin > raised*2/3 {

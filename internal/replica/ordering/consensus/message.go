@@ -15,7 +15,10 @@ const MaxMessageSize = 64 << 10
 // An encoded message is version (1), type (1) and the fields in their order,
 // with big-endian integers.
 const (
-	messageVersion    = 1
+	messageVersion = 1
+	// unsignedVersion exists only for a Proposal, which then has no signature. Earlier releases
+	// ignore it, and wait for the signed one.
+	unsignedVersion   = 2
 	messageHeaderSize = 2
 	voteSize          = maxSubjectSize + 1 + len(Signature{})
 	certificateSize   = maxSubjectSize + 1 + protocol.Quorum*len(Signature{})
@@ -44,11 +47,15 @@ type Message interface {
 	readFields(input *cryptobyte.String) bool
 }
 
-// Proposal is a leader's block together with its Notarize vote for it.
+// Proposal is a leader's block. The leader sends it at once with a zero Signature, and again
+// with its Notarize vote once that is durable.
 type Proposal struct {
 	Signature Signature
 	Block     *protocol.Block
 }
+
+// IsSigned reports whether the proposal is also the leader's vote.
+func (p *Proposal) IsSigned() bool { return p.Signature != Signature{} }
 
 // Probe is a party's periodic, unsigned description of itself. It affects
 // only timing.
@@ -62,7 +69,8 @@ type Probe struct {
 	// TimestampUS is the sender's clock.
 	TimestampUS uint64
 	// EchoesUS holds, at index i-1, the last TimestampUS received from party i
-	// plus the time since its arrival, or zero.
+	// plus the time since its arrival, or zero. The sender's own index has the time by
+	// which its vote log delays a vote. Earlier releases send zero there, and do not read it.
 	EchoesUS [protocol.PartyCount]uint64
 	// Voting is false while the sender recovers or catches up.
 	Voting bool
@@ -106,6 +114,14 @@ func ParseMessage(data []byte) (Message, error) {
 	if len(data) < messageHeaderSize || len(data) > MaxMessageSize {
 		return nil, fmt.Errorf("consensus message has %d bytes, expected %d to %d", len(data), messageHeaderSize, MaxMessageSize)
 	}
+	input := cryptobyte.String(data[messageHeaderSize:])
+	if data[0] == unsignedVersion && data[1] == typeProposal {
+		block, err := protocol.ParseBlock(input)
+		if err != nil {
+			return nil, fmt.Errorf("unsigned proposal: %w", err)
+		}
+		return &Proposal{Block: block}, nil
+	}
 	if data[0] != messageVersion {
 		return nil, fmt.Errorf("consensus message has version %d, expected %d", data[0], messageVersion)
 	}
@@ -130,7 +146,6 @@ func ParseMessage(data []byte) (Message, error) {
 	default:
 		return nil, fmt.Errorf("consensus message has unknown type %d", data[1])
 	}
-	input := cryptobyte.String(data[messageHeaderSize:])
 	if !message.readFields(&input) || !input.Empty() {
 		return nil, fmt.Errorf("consensus message of type %d and %d bytes is malformed", data[1], len(data))
 	}
@@ -212,11 +227,14 @@ func (c *Certificate) readFields(input *cryptobyte.String) bool {
 // Marshal implements Message.
 func (p *Proposal) Marshal() []byte {
 	block := p.Block.Marshal()
+	if !p.IsSigned() {
+		return append([]byte{unsignedVersion, typeProposal}, block...)
+	}
 	return append(append(startMessage(typeProposal, len(p.Signature)+len(block)), p.Signature[:]...), block...)
 }
 
 func (p *Proposal) readFields(input *cryptobyte.String) bool {
-	return input.CopyBytes(p.Signature[:]) && readBlock(input, &p.Block)
+	return input.CopyBytes(p.Signature[:]) && p.IsSigned() && readBlock(input, &p.Block)
 }
 
 // Marshal implements Message.

@@ -16,6 +16,7 @@ func listSampleMessages() []Message {
 	return []Message{
 		vote,
 		&Proposal{Signature: vote.Signature, Block: block},
+		&Proposal{Block: block},
 		certificate,
 		signTestVote(1, makeNullifySubject(block, 2)),
 		makeCertificate(makeNullifySubject(block, 2)),
@@ -28,7 +29,7 @@ func listSampleMessages() []Message {
 }
 
 func TestMessagesRoundTrip(t *testing.T) {
-	largest := &Proposal{Block: &protocol.Block{Version: protocol.MinProposedBlockVersion}}
+	largest := &Proposal{Signature: Signature{1}, Block: &protocol.Block{Version: protocol.MinProposedBlockVersion}}
 	for range protocol.MaxBlockEnvelopes {
 		largest.Block.Envelopes = append(largest.Block.Envelopes, protocol.EnvelopeRef{Origin: 1})
 	}

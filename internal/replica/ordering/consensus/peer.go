@@ -122,7 +122,7 @@ func (c *Core) sendProbe(to protocol.PartySet) Probe {
 	probe := Probe{
 		CertifiedView: c.certifiedView,
 		FinalizedView: c.finalizedView,
-		DurableView:   c.getRecordedView(),
+		DurableView:   c.durability.finalizedView,
 		TargetTerm:    c.term.target,
 		TimestampUS:   c.getProbeClockUS(),
 		Voting:        c.mayVote(),
@@ -133,7 +133,8 @@ func (c *Core) sendProbe(to protocol.PartySet) Probe {
 			probe.EchoesUS[i] = p.timestampUS + uint64((c.now - p.probedAt).Microseconds())
 		}
 	}
-	c.sendMessage(to, &probe)
+	probe.EchoesUS[c.self-1] = uint64(c.getOwnSyncDelay().Microseconds())
+	c.sendImmediately(to, &probe)
 	return probe
 }
 
@@ -179,7 +180,7 @@ func (c *Core) retransmitMissing(peer protocol.PartyID, probe *Probe) {
 }
 
 // getRoundTrip returns the median of the recent samples, or zero. It follows a lasting
-// queue or a slow disk, and ignores a lost packet.
+// queue, and ignores a lost packet.
 func (p *peer) getRoundTrip() time.Duration {
 	samples := p.roundTrips
 	slices.Sort(samples[:])

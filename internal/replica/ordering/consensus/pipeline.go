@@ -58,10 +58,15 @@ func (c *Core) isInPipeline(view uint64) bool {
 	return GetTerm(view) == c.getTerm() && view <= c.certifiedView+c.limits.pipelineDepth
 }
 
-// getBlockInterval returns the average time between blocks under load. On a slow
-// network it grows, so that the pipeline does not fill within a round trip.
+// getBlockInterval returns the average time between blocks under load.
 func (c *Core) getBlockInterval() time.Duration {
-	return max(c.limits.blockInterval, 2*c.timing.roundTrip/protocol.PipelineDepth)
+	return c.computeBlockInterval(c.timing.peerSyncDelay)
+}
+
+// computeBlockInterval grows on a slow network and with slow disks, so that the pipeline does not
+// fill before a notarization.
+func (c *Core) computeBlockInterval(syncDelay time.Duration) time.Duration {
+	return max(c.limits.blockInterval, 2*(c.timing.roundTrip+syncDelay)/protocol.PipelineDepth)
 }
 
 // proposeBlock proposes a child of parentDigest in view if one is due.
@@ -95,6 +100,7 @@ func (c *Core) proposeBlock(view uint64, parentDigest protocol.Digest) {
 	if len(block.Envelopes) == 0 || !c.payloads.HasWork(append(ancestors, block)) {
 		c.term.nextBlockAt = max(c.term.nextBlockAt+c.getBlockInterval(), c.now+c.getBlockInterval()/2)
 	}
+	c.sendImmediately(c.others, &Proposal{Block: block})
 	c.castVote(Subject{Kind: Notarize, View: view, Digest: c.chain.addBlock(block, block.ComputeDigest()).digest})
 	c.changed = true
 }
@@ -103,19 +109,26 @@ func (c *Core) getClockMS() uint64 { return uint64(c.clock.UnixMilli()) }
 
 func (c *Core) handleProposal(from protocol.PartyID, proposal *Proposal) {
 	view := proposal.Block.View
-	if from != GetLeader(view) || !c.isInWindow(view) || c.getRound(view).proposal != nil {
+	if from != GetLeader(view) || !c.isInWindow(view) {
 		return
 	}
-	held := c.chain.addBlock(proposal.Block, proposal.Block.ComputeDigest())
-	c.getRound(view).proposal, c.changed = held, true
-	subject := Subject{Kind: Notarize, View: view, Digest: held.digest}
-	c.handleVote(from, &Vote{Subject: subject, Signer: from, Signature: proposal.Signature})
+	r := c.getRound(view)
+	if r.proposal != nil && (!proposal.IsSigned() || r.notarize.received.Contains(from)) {
+		return
+	}
+	subject := Subject{Kind: Notarize, View: view, Digest: proposal.Block.ComputeDigest()}
+	if r.proposal == nil {
+		r.proposal, c.changed = c.chain.addBlock(proposal.Block, subject.Digest), true
+	}
+	if proposal.IsSigned() {
+		c.handleVote(from, &Vote{Subject: subject, Signer: from, Signature: proposal.Signature})
+	}
 }
 
 // notarizeProposals votes for the valid proposals from view on, in slot order.
 // It checks those above a Pending one too, so that their fetches overlap.
 func (c *Core) notarizeProposals(view uint64, parentDigest protocol.Digest) {
-	for isParentVoted := true; c.isInPipeline(view); view++ {
+	for isParentVoted, isParentAccepted := true, true; c.isInPipeline(view); view++ {
 		r := c.rounds[view]
 		if r == nil || r.proposal == nil || !c.hasValidParent(r.proposal.block, parentDigest) {
 			return
@@ -129,9 +142,13 @@ func (c *Core) notarizeProposals(view uint64, parentDigest protocol.Digest) {
 			c.term.hasInvalidProposal = true
 			return
 		}
+		isParentAccepted = isParentAccepted && (verdict == protocol.BlockSpooling || verdict == protocol.BlockValid && c.term.accepted != nil)
 		isParentVoted = isParentVoted && verdict == protocol.BlockValid && c.admitNotarize()
 		if isParentVoted {
 			c.castVote(Subject{Kind: Notarize, View: view, Digest: r.proposal.digest})
+			isParentAccepted = true
+		} else if isParentAccepted {
+			c.term.accepted = r.proposal
 		}
 		parentDigest = r.proposal.digest
 	}

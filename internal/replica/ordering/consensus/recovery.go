@@ -335,7 +335,7 @@ func (c *Core) discardLostVotes() {
 	c.voteLog.mustReplace = true
 }
 
-func (c *Core) getStallTimeout() time.Duration { return stallMargin + 2*c.timing.roundTrip }
+func (c *Core) getStallTimeout() time.Duration { return stallMargin + 2*c.timing.getVoteRoundTrip() }
 
 // isQuorumMissing reports whether three peers, of which one is honest, wait for an overdue
 // finalization, while fewer than five peers vote.

@@ -207,10 +207,25 @@ func (c *Core) addCertificate(certificate *Certificate) {
 		// is durable before the vote is sent.
 		c.persistMessage(certificate)
 	}
-	if GetTerm(certificate.View) > c.getTerm() {
-		c.sendMessage(c.others, certificate)
+	if GetTerm(certificate.View) <= c.getTerm() {
+		c.storeCertificate(certificate)
+		return
 	}
+	requiredSequence := c.findOwnSequence(certificate)
 	c.storeCertificate(certificate)
+	c.term.unannounced, c.term.requiredSequence, c.term.announcedAt = certificate, requiredSequence, never
+}
+
+// findOwnSequence returns the Sequence of the Output that writes this party's vote in certificate,
+// or 0 if it has none. The current Output writes certificate itself.
+func (c *Core) findOwnSequence(certificate *Certificate) uint64 {
+	if !certificate.Signers.Contains(c.self) {
+		return 0
+	}
+	if t := c.getTally(certificate.Subject); t != nil && t.received.Contains(c.self) {
+		return t.ownSequence
+	}
+	return c.voteLog.sequence + 1
 }
 
 // storeCertificate updates memory only, for a new or replayed certificate.

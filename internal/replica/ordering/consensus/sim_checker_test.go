@@ -208,7 +208,7 @@ func (c *checker) observeVoteLog(h *simHost) {
 
 // observeMessage sees every message that leaves a host.
 func (c *checker) observeMessage(h *simHost, data []byte) {
-	if data[1] > typeProposal {
+	if data[1] > typeCertificate {
 		return
 	}
 	switch message := mustParse(data).(type) {
@@ -216,9 +216,20 @@ func (c *checker) observeMessage(h *simHost, data []byte) {
 		if message.Signer == h.id {
 			c.checkVote(h, message.Subject)
 		}
+	case *Certificate:
+		if message.Signers.Contains(h.id) && !h.sim.adversary.parties.Contains(h.id) && !c.signers[message.Subject].Contains(h.id) && !hasDurableVote(h, message.Subject) {
+			panic(fmt.Sprintf("%s sends a certificate before its vote %s is durable", h.id, formatSubject(message.Subject)))
+		}
 	case *Proposal:
-		c.checkVote(h, Subject{Kind: Notarize, View: message.Block.View, Digest: c.observeBlock(message.Block)})
+		if digest := c.observeBlock(message.Block); message.IsSigned() {
+			c.checkVote(h, Subject{Kind: Notarize, View: message.Block.View, Digest: digest})
+		}
 	}
+}
+
+func hasDurableVote(h *simHost, subject Subject) bool {
+	record := encodeMessageRecord(signWithChecksum(h.id, subject))
+	return slices.ContainsFunc(h.disk.records, func(stored []byte) bool { return slices.Equal(stored[1:], record[1:]) })
 }
 
 func formatSubject(subject Subject) string {

@@ -262,10 +262,11 @@ func (h *simHost) takeConsensusOutput() {
 		h.chain = append(h.chain, finalized)
 	}
 	h.pool.AddFinalized(output.Finalized)
-	if len(output.Messages) > 0 {
+	h.sendMessages(output.ImmediateMessages)
+	if len(output.Messages)+len(output.ImmediateMessages) > 0 {
 		status := h.core.GetStatus()
 		h.pool.SetNetwork(mempool.Network{
-			RoundTrip: status.RoundTrip, Reachable: status.Reachable, IsBehind: !status.CaughtUp, IsLeader: status.Leader == h.id,
+			RoundTrip: status.VoteRoundTrip, Reachable: status.Reachable, IsBehind: !status.CaughtUp, IsLeader: status.Leader == h.id,
 			IsNeeded: !h.isQuorumAhead(), Joiners: h.listJoiners(),
 		})
 	}
@@ -341,7 +342,8 @@ func (h *simHost) startWriting() {
 	}
 	h.scheduleAction(duration, func() {
 		started.hasEnded, h.lastSyncDuration = true, duration
-		h.core.RecordSyncDuration(duration)
+		h.startWriting()
+		h.core.NotifyDurable(h.getClock(), h.durableSequence)
 	})
 }
 

@@ -14,6 +14,13 @@ const maxTermStep = protocol.MaxFaulty + 1
 // termState is the state that does not outlive the current term.
 type termState struct {
 	enteredAt instant
+	// unannounced is the certificate by which this party entered the term, until the Output of
+	// requiredSequence is durable. The party forwards it at announcedAt, and times the leader from then.
+	unannounced      *Certificate
+	requiredSequence uint64
+	announcedAt      instant
+	// accepted is the last proposal whose vote waits only for this party's spool, or nil.
+	accepted *heldBlock
 	// firstParents are the blocks that the known nullifications allow as the
 	// parent of slot 1.
 	firstParents []protocol.Digest
@@ -46,9 +53,17 @@ func (c *Core) enterTerm() {
 	})
 }
 
+// announceTerm forwards the certificate of the term's start, which the leader may lack.
+func (c *Core) announceTerm() {
+	if c.term.unannounced != nil && c.durability.sequence >= c.term.requiredSequence {
+		c.sendImmediately(c.others, c.term.unannounced)
+		c.term.unannounced, c.term.announcedAt = nil, c.now
+	}
+}
+
 // castDueVotes ends the term if five parties ask for that, and otherwise works in it.
 func (c *Core) castDueVotes() {
-	c.chain.pipelineFetch.request, c.term.hasInvalidProposal = BackfillRequest{}, false
+	c.chain.pipelineFetch.request, c.term.hasInvalidProposal, c.term.accepted = BackfillRequest{}, false, nil
 	if !c.mayVote() {
 		return
 	}

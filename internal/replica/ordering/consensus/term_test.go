@@ -213,7 +213,7 @@ func TestNotarizedChildAloneLetsNextTermStart(t *testing.T) {
 	for _, block := range slices.Backward(blocks) {
 		f.receiveMessage(2, &BackfillBlock{Block: block})
 	}
-	if proposals := listSent[*Proposal](f); len(proposals) != 1 || proposals[0].Block.Parent != blocks[1].ComputeDigest() {
+	if proposals := f.listSignedProposals(); len(proposals) != 1 || proposals[0].Block.Parent != blocks[1].ComputeDigest() {
 		t.Fatalf("proposals are %+v, expected one child of the notarized block", proposals)
 	}
 }
@@ -233,7 +233,7 @@ func TestLeaderStaysWithinPipelineDepthAcrossRestart(t *testing.T) {
 	f := newFixture(t)
 	f.receiveMessage(1, makeCertificate(makeNullifySubject(nil, uint64(fixtureParty))))
 	f.advanceClock(50 * time.Millisecond)
-	if count := len(listSent[*Proposal](f)); count != 6 {
+	if count := len(f.listSignedProposals()); count != 6 {
 		t.Errorf("50 ms gave %d proposals, expected 6", count)
 	}
 	f.restartCore()

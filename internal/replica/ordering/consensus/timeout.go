@@ -21,14 +21,17 @@ const (
 
 // The steps from a ready envelope to its finalization, as numbers of one-way delays.
 const (
-	stepVote = iota + 1
+	stepProposal = iota + 1
 	stepNotarization
 	stepFinalization
 )
 
 // timing is the state behind the leader timeout. It affects latency, never safety.
 type timing struct {
+	// roundTrip is that of the network, without any fsync.
 	roundTrip time.Duration
+	// peerSyncDelay is the time by which slow disks delay the votes of four peers, and ownSyncDelay those of this party.
+	peerSyncDelay, ownSyncDelay time.Duration
 	// dueAt is the time since which this party expects a finalization. It may be
 	// in the future.
 	dueAt instant
@@ -43,6 +46,15 @@ type timing struct {
 }
 
 func (t *timing) getDelay() time.Duration { return t.roundTrip / 2 }
+
+// getSyncDelay includes the own disk: three parties with slow disks each have four fast peers, but wait for their spools.
+func (t *timing) getSyncDelay() time.Duration { return max(t.peerSyncDelay, t.ownSyncDelay) }
+
+// getVoteDelay returns the one-way delay of a message that waits for the vote log.
+func (t *timing) getVoteDelay() time.Duration { return t.getDelay() + t.getSyncDelay() }
+
+// getVoteRoundTrip returns the time until the answer to a message arrives, if it waits for the vote log.
+func (t *timing) getVoteRoundTrip() time.Duration { return t.roundTrip + t.getSyncDelay() }
 
 // detectPause notes that the host was not running at the deadline. It restarts the
 // timeout only once for each due time, or a slow host would never time out.
@@ -76,9 +88,14 @@ func (c *Core) updateDueTime() {
 	t.dueAt = max(t.dueAt, t.observingSince)
 }
 
-// getStepTimeout returns the time from a due finalization by which step must be complete.
+// getStepTimeout returns the time from a due finalization by which step must be complete. A proposal
+// waits for no disk, only for the block interval. The later steps wait for the spool and for each vote.
 func (c *Core) getStepTimeout(step time.Duration) time.Duration {
-	return step*c.timing.getDelay() + c.getMargin()
+	diskTime := (step + 1) * c.timing.getSyncDelay()
+	if step == stepProposal {
+		diskTime = c.computeBlockInterval(c.timing.getSyncDelay()) - c.computeBlockInterval(0)
+	}
+	return step*c.timing.getDelay() + diskTime + c.getMargin()
 }
 
 func (c *Core) isLeaderSuspected() bool {
@@ -105,7 +122,7 @@ func (c *Core) isLeaderSuspected() bool {
 
 // getTimeoutStart returns the time from which the steps are timed.
 func (c *Core) getTimeoutStart() instant {
-	return max(c.timing.dueAt, c.term.enteredAt, c.estimator.underestimatedAt)
+	return max(c.timing.dueAt, c.term.announcedAt, c.estimator.underestimatedAt)
 }
 
 // extendTimeout restarts the timeout while voters fetch envelopes that the leader had to
@@ -117,7 +134,7 @@ func (c *Core) extendTimeout() {
 }
 
 func (c *Core) isTimeoutExtended() bool {
-	limit := c.getTimeoutStart() + stepVote*c.timing.getDelay() + maxExtension
+	limit := c.getTimeoutStart() + c.timing.getVoteDelay() + maxExtension
 	return !c.hasReached(min(c.timing.extendedUntil, limit))
 }
 
@@ -125,7 +142,7 @@ func (c *Core) isTimeoutExtended() bool {
 // that stalls the first one is replaced two delays earlier at no higher risk of an error.
 func (c *Core) hasTimedOut() bool {
 	start := c.getTimeoutStart()
-	if !c.hasReached(start + c.getStepTimeout(stepVote)) {
+	if !c.hasReached(start + c.getStepTimeout(stepProposal)) {
 		return false
 	}
 	// isLate examines the oldest envelope that is not in the chain up to digest.
@@ -134,14 +151,19 @@ func (c *Core) hasTimedOut() bool {
 		readyAt, ok := c.payloads.GetWaitingSince(c.listBlocks(branch))
 		return ok && c.hasReached(max(readyAt.Sub(c.start), start)+c.getStepTimeout(step))
 	}
-	_, votedDigest, isOnBranch := c.findPipelineHead()
-	return isOnBranch && isLate(stepVote, votedDigest) || isLate(stepNotarization, c.getCertifiedDigest()) ||
+	headView, headDigest, isOnBranch := c.findPipelineHead()
+	if accepted := c.term.accepted; accepted != nil {
+		headView, headDigest = accepted.block.View, accepted.digest
+	}
+	// The leader's position can be as low as the last finalization, and its pipeline is then full.
+	hasRoom := headView < max(c.finalizedView, MakeView(c.getTerm(), 0))+c.limits.pipelineDepth
+	return isOnBranch && hasRoom && isLate(stepProposal, headDigest) || isLate(stepNotarization, c.getCertifiedDigest()) ||
 		c.hasReached(start+c.getStepTimeout(stepFinalization))
 }
 
 // isOverdue reports whether a finalization takes longer than it does without a lost message.
 func (c *Core) isOverdue() bool {
-	return c.hasReached(c.timing.dueAt + stepFinalization*c.timing.getDelay() + timeoutMargin/4)
+	return c.hasReached(c.timing.dueAt + stepFinalization*c.timing.getVoteDelay() + timeoutMargin/4)
 }
 
 // isSilent reports whether peer has missed the messages that a running party sends

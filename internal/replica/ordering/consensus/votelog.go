@@ -117,7 +117,7 @@ func (c *Core) deferRecord(finalization *Certificate) {
 	c.voteLog.deferred = finalization
 }
 
-// getRecordedView returns the highest finalized view that is durable before the next message is sent.
+// getRecordedView returns the highest finalized view in the records so far.
 func (c *Core) getRecordedView() uint64 {
 	if c.voteLog.deferred != nil {
 		return c.voteLog.recordedView

@@ -174,6 +174,8 @@ type checkedProposal struct {
 	isWellFormed bool
 	// validCount is the number of leading envelopes that this party has finally acknowledged, and that are valid in block.
 	validCount int
+	// heldCount is the number of leading envelopes that are valid or wait only for the spool.
+	heldCount int
 }
 
 // CheckPayload implements consensus.Payloads. A valid block has no envelope that
@@ -193,13 +195,32 @@ func (c *Core) CheckPayload(ancestors []*protocol.Block, block *protocol.Block, 
 		ref := block.Envelopes[checked.validCount]
 		target := c.entries[ref.Digest]
 		if target == nil || !target.getFinalHolders().Contains(c.self) {
-			return protocol.BlockPending
+			return c.classifyPending(checked)
 		}
 		if target.size != int(ref.Size) || !target.envelope.IsValidAt(block.TimestampMS) {
 			return protocol.BlockInvalid
 		}
 	}
 	return protocol.BlockValid
+}
+
+// classifyPending returns the verdict on a proposal whose envelope at validCount this party has not acknowledged.
+func (c *Core) classifyPending(checked *checkedProposal) protocol.Verdict {
+	// The envelope at validCount is examined every time, because its fsync may have ended without an acknowledgement.
+	isHeld := func(index int) bool {
+		c.visitCount++
+		target := c.entries[checked.block.Envelopes[index].Digest]
+		return target != nil && (target.getFinalHolders().Contains(c.self) || target.envelope != nil && !target.isSpooled)
+	}
+	if !isHeld(checked.validCount) {
+		return protocol.BlockPending
+	}
+	for checked.heldCount = max(checked.heldCount, checked.validCount+1); checked.heldCount < len(checked.block.Envelopes); checked.heldCount++ {
+		if !isHeld(checked.heldCount) {
+			return protocol.BlockPending
+		}
+	}
+	return protocol.BlockSpooling
 }
 
 // addProposal counts block as its leader's acknowledgement of each envelope. It

@@ -96,7 +96,9 @@ func TestBusySubmitterDoesNotDelayAQuietOne(t *testing.T) {
 func TestVoteWaitsForTheSpool(t *testing.T) {
 	c := newCluster(t)
 	voter, block := c.cores[2], c.createBlock(1, c.submitTo(c.createEnvelope("a", 100)))
-	requireEqual(t, "verdict", voter.CheckPayload(nil, block, 1), protocol.BlockPending)
+	requireEqual(t, "verdict", voter.CheckPayload(nil, block, 1), protocol.BlockSpooling)
+	incomplete := c.createBlock(1, c.submitTo(c.createEnvelope("a", 100)), c.createEnvelope("a", 100))
+	requireEqual(t, "verdict with a missing envelope", c.cores[3].CheckPayload(nil, incomplete, 1), protocol.BlockPending)
 	requireEqual(t, "message count", len(voter.TakeOutput().Messages), 0)
 	voter.TakePayloadChange()
 	voter.MarkSpooled(voter.TakeUnspooled())

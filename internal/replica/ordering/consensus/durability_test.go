@@ -1,0 +1,138 @@
+package consensus
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/suite"
+)
+
+func getHighestLeaderTimeout(hosts []*simHost) (timeout time.Duration) {
+	for _, h := range hosts {
+		timeout = max(timeout, h.core.GetStatus().LeaderTimeout)
+	}
+	return timeout
+}
+
+// The tenth-highest latency is the p99 of any 10 s that contain the onset.
+func TestEachLeaderFaultBesideSlowDisksKeepsPromisedLatency(t *testing.T) {
+	t.Parallel()
+	for _, slowDiskCount := range []int{5, 3, 7}[:suite.SelectCount(1, 3)] {
+		for _, fault := range leaderFaults {
+			t.Run(fmt.Sprint(slowDiskCount, "/", fault.name), func(t *testing.T) {
+				t.Parallel()
+				s := startCluster(t, 30*time.Millisecond)
+				slowDisks(s.hosts[protocol.PartyCount-slowDiskCount:], 200*time.Millisecond)
+				measureLatencies(t, s, time.Second)
+				hosts := getLeaders(s)
+				hosts[0].withholdsSignatures, hosts[1].withholdsSignatures = true, true
+				fault.inject(s, hosts, 30*time.Millisecond)
+				if latencies := measureLatencies(t, s, 2*time.Second); latencies[len(latencies)-10] >= promisedLatency {
+					t.Errorf("the ten highest latencies are %v, expected a p99 under %s", latencies[len(latencies)-10:], promisedLatency)
+				}
+			})
+		}
+	}
+}
+
+func TestThreeSlowDisksEndNoTerm(t *testing.T) {
+	t.Parallel()
+	for _, firstIndex := range []int{0, 4} {
+		s := startCluster(t, 30*time.Millisecond)
+		term := s.checker.counts.terms
+		s.scheduleAction(500*time.Millisecond, func() { slowDisks(s.hosts[firstIndex:][:3], 200*time.Millisecond) })
+		if measureLatencies(t, s, 3*time.Second); s.checker.counts.terms != term {
+			t.Errorf("the term is %d with slow disks from party %d on, expected %d", s.checker.counts.terms, firstIndex+1, term)
+		}
+	}
+}
+
+func TestTwoFaultyPartiesCannotRaiseSyncDelay(t *testing.T) {
+	t.Parallel()
+	s := startCluster(t, 30*time.Millisecond)
+	honest := s.hosts[protocol.MaxFaulty:]
+	s.intercept = func(from, to *simHost, data []byte) bool {
+		if data[1] != typeProbe || slices.Contains(honest, from) {
+			return true
+		}
+		probe := mustParse(data).(*Probe)
+		probe.EchoesUS[from.id-1] = math.MaxUint64
+		s.deliverLate(from, to, probe.Marshal(), 0)
+		return false
+	}
+	for range 200 {
+		s.submitEnvelope(0)
+		s.runFor(10 * time.Millisecond)
+		if timeout := getHighestLeaderTimeout(honest); timeout > 100*time.Millisecond {
+			t.Fatalf("the leader timeout is %s, expected three delays of 15 ms and a margin of %s", timeout, timeoutMargin)
+		}
+	}
+}
+
+func TestLeaderTimeoutFallsAfterSlowDisks(t *testing.T) {
+	t.Parallel()
+	s := startCluster(t, 30*time.Millisecond)
+	term := s.checker.counts.terms
+	slowDisks(s.hosts, 200*time.Millisecond)
+	measureLatencies(t, s, 2*time.Second)
+	slowDisks(s.hosts, 0)
+	raised := getHighestLeaderTimeout(s.hosts)
+	measureLatencies(t, s, 3*time.Second)
+	if timeout := getHighestLeaderTimeout(s.hosts); raised < 800*time.Millisecond || timeout > 100*time.Millisecond || s.checker.counts.terms != term {
+		t.Errorf("the leader timeout fell from %s to %s in term %d, expected from at least 800 ms to 100 ms in term %d", raised, timeout, s.checker.counts.terms, term)
+	}
+}
+
+// The party completes the nullification with its own vote, and leads the next term.
+func TestOnlyDurableVotesLeaveAStalledVoteLog(t *testing.T) {
+	f := newFixture(t)
+	f.receiveMessage(1, makeCertificate(makeNullifySubject(nil, uint64(fixtureParty)-1)))
+	f.sent, f.isDiskStalled = nil, true
+	f.setTargets(uint64(fixtureParty), 1, 2, 3, 4)
+	f.receiveVotes(makeNullifySubject(nil, uint64(fixtureParty)), 1, 2, 3, 4)
+	if count := len(listSent[*Vote](f)) + len(listSent[*Certificate](f)) + len(f.listSignedProposals()); count > 0 || len(listSent[*Proposal](f)) != 1 {
+		t.Fatalf("%d signed messages and %d proposals were sent, expected only one unsigned proposal", count, len(listSent[*Proposal](f)))
+	}
+	f.isDiskStalled = false
+	f.takeOutput()
+	if certificateCount, proposalCount := len(listSent[*Certificate](f)), len(f.listSignedProposals()); certificateCount != 1 || proposalCount != 1 {
+		t.Errorf("%d certificates and %d signed proposals were sent after the fsync, expected one of each", certificateCount, proposalCount)
+	}
+}
+
+func TestProbeReportsOnlyDurableFinalization(t *testing.T) {
+	f := newFixture(t)
+	block := f.makeChain(1, 1, nil)[0]
+	f.isDiskStalled = true
+	f.finalizeBlocks(block)
+	for _, expected := range []uint64{0, block.View} {
+		f.advanceClock(2 * heartbeatInterval)
+		if probe := f.core.sentProbe; probe.FinalizedView != block.View || probe.DurableView != expected {
+			t.Errorf("the last probe is %+v, expected FinalizedView %d and DurableView %d", probe, block.View, expected)
+		}
+		f.isDiskStalled = false
+	}
+}
+
+// The leader's vote counts only for the block that it has signed, which after its restart can be another one.
+func TestUnsignedProposalIsNoVote(t *testing.T) {
+	for _, isSameBlock := range []bool{true, false} {
+		f := newFixture(t)
+		block := f.makeChain(1, 1, nil)[0]
+		f.receiveMessage(1, &Proposal{Block: block})
+		f.expectVote(makeSubject(Notarize, block), true)
+		f.receiveVotes(makeSubject(Notarize, block), 2, 3, 4)
+		f.expectVote(makeSubject(Finalize, block), false)
+		signed := *block
+		if !isSameBlock {
+			signed.TimestampMS++
+		}
+		f.receiveProposal(&signed)
+		f.expectVote(makeSubject(Finalize, block), isSameBlock)
+		f.expectVote(makeSubject(Notarize, &signed), isSameBlock)
+	}
+}
