@@ -42,24 +42,31 @@ type outputObserver struct {
 	challenges    map[[32]byte]bool
 	cosignedSizes [protocol.PartyCount + 1]uint64
 	cosignedRoots map[uint64][32]byte
+	// proposals has the proposed blocks by digest.
+	proposals map[protocol.Digest]*protocol.Block
 	// onAcknowledgement, unless nil, runs before the acknowledgement is delivered.
 	onAcknowledgement func(sender protocol.PartyID)
 }
 
 func newOutputObserver(t *testing.T, seed uint64) *outputObserver {
-	o := &outputObserver{t: t, acknowledgers: map[protocol.Digest]protocol.PartySet{}, challenges: map[[32]byte]bool{}, cosignedRoots: map[uint64][32]byte{}}
+	o := &outputObserver{
+		t: t, acknowledgers: map[protocol.Digest]protocol.PartySet{}, challenges: map[[32]byte]bool{},
+		cosignedRoots: map[uint64][32]byte{}, proposals: map[protocol.Digest]*protocol.Block{},
+	}
 	for _, id := range runningParties.ListMembers() {
 		o.disks[id] = durabletest.NewDisk(t, seed*protocol.PartyCount+uint64(id))
 	}
 	return o
 }
 
-func (o *outputObserver) delayVoteLogSyncs(delay time.Duration) {
+// interceptSyncs runs hook before each fsync of the file or directory name, or of a file in it.
+func (o *outputObserver) interceptSyncs(name string, hook func()) {
 	for _, id := range runningParties.ListMembers() {
 		directory := o.disks[id].Directory
+		path := filepath.Join(directory, name)
 		durabletest.SetSyncHook(o.t, directory, func(file *os.File) error {
-			if file.Name() == GetVoteLogPath(directory) {
-				time.Sleep(delay)
+			if file.Name() == path || filepath.Dir(file.Name()) == path {
+				hook()
 			}
 			return nil
 		})
@@ -93,12 +100,14 @@ func (o *outputObserver) observeMessage(sender protocol.PartyID, message consens
 	case *consensus.Query:
 		o.challenges[message.Challenge] = true
 	case *consensus.Proposal:
+		o.proposals[message.Block.ComputeDigest()] = message.Block
 		if message.IsSigned() {
 			o.checkVoteIsDurable(sender, message.Signature, "sent a proposal")
 		}
 	case *consensus.Vote:
 		if message.Signer == sender {
 			o.checkVoteIsDurable(sender, message.Signature, "sent a message")
+			o.checkEnvelopesAreDurable(message)
 		}
 	case *consensus.Certificate:
 		o.checkCertificate(sender, message, "sent a certificate")
@@ -119,6 +128,20 @@ func (o *outputObserver) checkVoteIsDurable(sender protocol.PartyID, signature c
 	disk := o.disks[sender]
 	if !bytes.Contains(disk.ReadSynced(GetVoteLogPath(disk.Directory)), signature[:]) && !o.t.Failed() {
 		o.t.Errorf("%s %s with an own vote that a power loss would erase", sender, action)
+	}
+}
+
+// checkEnvelopesAreDurable relies on the tests being too short for the expiry of a spool segment.
+func (o *outputObserver) checkEnvelopesAreDurable(vote *consensus.Vote) {
+	block, disk := o.proposals[vote.Digest], o.disks[vote.Signer]
+	if vote.Kind != consensus.Notarize || block == nil {
+		return
+	}
+	paths := assert.RequireValue(filepath.Glob(filepath.Join(disk.Directory, "spool", "*")))
+	for _, ref := range block.Envelopes {
+		if !slices.ContainsFunc(paths, func(path string) bool { return bytes.Contains(disk.ReadSynced(path), ref.Digest[:]) }) && !o.t.Failed() {
+			o.t.Errorf("%s sent a vote for envelope %s, which a power loss would erase", vote.Signer, ref.Digest)
+		}
 	}
 }
 
@@ -252,41 +275,121 @@ func TestEachStartHasItsOwnChallenge(t *testing.T) {
 	}
 }
 
-// In each round one party loses power during a random sync, and all others follow. With the
-// last seed, the fsyncs of the vote logs are slow enough to overlap.
+func (c *cluster) activateRules() {
+	c.supportsNewRules.Store(true)
+	activation := wrapProposal(governance.ActivateRules(protocol.BlockVersion5, 0))
+	c.checkNoError(c.parties[1].host.Load().Submit(activation))
+	c.waitUntilApplied(activation)
+}
+
+// submitRequest sends all parties an envelope that the leader can propose before its acknowledgements.
+func (c *cluster) submitRequest(message string) *protocol.Envelope {
+	envelope := assert.RequireValue(protocol.ParseEnvelope(signRequests(submitterKey, 1, message)))
+	c.submitToAll(envelope)
+	return envelope
+}
+
+func (c *cluster) submitToAll(envelope *protocol.Envelope) {
+	for _, id := range runningParties.ListMembers() {
+		_ = c.parties[id].host.Load().Submit(envelope) // A party without power refuses it.
+	}
+}
+
+// hasPreparedVote reports whether a voter has synced its Notarize vote for a block with envelope.
+func (o *outputObserver) hasPreparedVote(envelope *protocol.Envelope) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, block := range o.proposals {
+		if !slices.ContainsFunc(block.Envelopes, func(ref protocol.EnvelopeRef) bool { return ref.Digest == envelope.Digest }) {
+			continue
+		}
+		voters := runningParties.Without(consensus.GetLeader(block.View))
+		for _, vote := range signCertificate(consensus.Notarize, block, runningParties).ListVotes() {
+			if disk := o.disks[vote.Signer]; voters.Contains(vote.Signer) && bytes.Contains(disk.ReadSynced(GetVoteLogPath(disk.Directory)), vote.Signature[:]) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// All five parties lose the envelope, but some keep their votes for it. A notarization would halt the chain.
+func TestPreparedVoteWithoutItsEnvelopeIsNotSentAfterPowerLoss(t *testing.T) {
+	t.Parallel()
+	observer := newOutputObserver(t, 0)
+	c := startObservedCluster(t, observer)
+	c.activateRules()
+	powerLost := make(chan struct{})
+	observer.interceptSyncs("spool", func() { <-powerLost })
+	// A leader proposes an envelope before its acknowledgements only while it is new, so a delayed host needs another.
+	var envelopes []*protocol.Envelope
+	waitUntil(t, "a voter has prepared its vote", func() bool {
+		if slices.ContainsFunc(envelopes, observer.hasPreparedVote) {
+			return true
+		}
+		envelopes = append(envelopes, c.submitRequest(fmt.Sprint(len(envelopes))))
+		return false
+	})
+	for _, id := range runningParties.ListMembers() {
+		observer.disks[id].CutPower()
+	}
+	close(powerLost)
+	c.restartAfterPowerLoss(durabletest.LoseAllWrites)
+	last := observer.newEnvelope()
+	c.checkNoError(c.parties[1].host.Load().Submit(last))
+	c.waitUntilApplied(last)
+}
+
+// In each round one party loses power during a random sync, and all others follow. With seed 2 the fsyncs of the
+// vote logs are slow enough to overlap. Seed 3 has blocks of version 5 and slow spools, so the voters prepare their votes.
 func TestPowerLossUnderLoadKeepsVotesEnvelopesAndCosignedEntries(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(3) {
-		random, observer := rand.New(rand.NewPCG(seed, 3)), newOutputObserver(t, seed)
-		if seed == 2 {
-			observer.delayVoteLogSyncs(5 * minOverlapDelay)
-		}
-		c := startObservedCluster(t, observer)
-		for round := range 4 {
-			failingDisk := observer.disks[1+random.IntN(protocol.Quorum)]
-			failingDisk.CutPowerAfter(5 + random.IntN(40))
-			var envelopes []*protocol.Envelope
-			for !failingDisk.IsPowerLost() {
-				envelopes = append(envelopes, observer.newEnvelope())
-				for _, id := range runningParties.ListMembers() {
-					_ = c.parties[id].host.Load().Submit(envelopes[len(envelopes)-1]) // A party without power refuses it.
-				}
-				time.Sleep(5 * time.Millisecond)
+	for seed, slowName := range []string{2: "votes.log", 3: "spool"} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			checkPowerLossUnderLoad(t, uint64(seed), slowName)
+		})
+	}
+}
+
+func checkPowerLossUnderLoad(t *testing.T, seed uint64, slowName string) {
+	random, observer := rand.New(rand.NewPCG(seed, 3)), newOutputObserver(t, seed)
+	if slowName != "" {
+		observer.interceptSyncs(slowName, func() { time.Sleep(5 * minOverlapDelay) })
+	}
+	c := startObservedCluster(t, observer)
+	if seed >= 3 {
+		c.activateRules()
+	}
+	for round := range 4 {
+		failingDisk := observer.disks[1+random.IntN(protocol.Quorum)]
+		failingDisk.CutPowerAfter(5 + random.IntN(40))
+		var envelopes, requests []*protocol.Envelope
+		for !failingDisk.IsPowerLost() {
+			envelopes = append(envelopes, observer.newEnvelope())
+			c.submitToAll(envelopes[len(envelopes)-1])
+			if seed >= 3 {
+				requests = append(requests, c.submitRequest(fmt.Sprint(round, "-", len(envelopes))))
 			}
-			c.restartAfterPowerLoss([]durabletest.Loss{durabletest.LoseAllWrites, durabletest.LoseRandomWrites}[round%2])
-			// A party can send a digest in a query, but not all five without an acknowledgement.
-			envelopes = slices.DeleteFunc(envelopes, func(envelope *protocol.Envelope) bool { return observer.getAcknowledgers(envelope) != runningParties })
-			last := observer.newEnvelope()
-			c.checkNoError(c.parties[1].host.Load().Submit(last))
-			for _, envelope := range append(envelopes, last) {
-				c.waitUntilApplied(envelope)
-			}
+			time.Sleep(5 * time.Millisecond)
 		}
-		for _, id := range runningParties.ListMembers() {
-			c.parties[id].stop()
+		c.restartAfterPowerLoss([]durabletest.Loss{durabletest.LoseAllWrites, durabletest.LoseRandomWrites}[round%2])
+		// The leader votes before its spool has synced, and this cluster has no transfer service to supply what it lost.
+		for _, envelope := range requests {
+			c.submitToAll(envelope)
 		}
-		if observer.voteCount == observer.certifiedBlockCount || observer.certifiedBlockCount == 0 || len(observer.cosignedRoots) == 0 {
-			t.Errorf("seed %d checked %d votes, %d of them in blocks, and %d cosignatures", seed, observer.voteCount, observer.certifiedBlockCount, len(observer.cosignedRoots))
+		// A party can send a digest in a query, but not all five without an acknowledgement.
+		envelopes = slices.DeleteFunc(envelopes, func(envelope *protocol.Envelope) bool { return observer.getAcknowledgers(envelope) != runningParties })
+		last := observer.newEnvelope()
+		c.checkNoError(c.parties[1].host.Load().Submit(last))
+		for _, envelope := range append(envelopes, last) {
+			c.waitUntilApplied(envelope)
 		}
+	}
+	for _, id := range runningParties.ListMembers() {
+		c.parties[id].stop()
+	}
+	if observer.voteCount == observer.certifiedBlockCount || observer.certifiedBlockCount == 0 || len(observer.cosignedRoots) == 0 {
+		t.Errorf("seed %d checked %d votes, %d of them in blocks, and %d cosignatures", seed, observer.voteCount, observer.certifiedBlockCount, len(observer.cosignedRoots))
 	}
 }

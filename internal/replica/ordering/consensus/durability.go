@@ -56,7 +56,7 @@ func (c *Core) NotifyDurable(now time.Time, sequence uint64) {
 			c.broadcastAt = c.now
 		}
 	}
-	c.changed = c.changed || c.term.unannounced != nil
+	c.changed = c.changed || c.term.unannounced != nil || c.term.accepted != nil
 	c.applyRules()
 }
 
@@ -74,14 +74,15 @@ func (c *Core) getOwnSyncDelay() time.Duration {
 	return max(c.durability.peakWait, c.getPendingWait(), expectedSyncTime) - expectedSyncTime
 }
 
-// updateSyncDelay selects the delay that the fourth-fastest available peer reports. As with the
+// updateSyncDelay selects the delay that the fourth-fastest voting peer reports. As with the
 // round trip, two Byzantine parties cannot move it outside the range of the honest peers.
 func (c *Core) updateSyncDelay() {
 	t := &c.timing
 	delays := make([]time.Duration, 0, protocol.PartyCount)
 	for id := protocol.PartyID(1); id <= protocol.PartyCount; id++ {
-		if id != c.self && c.isAvailable(id) {
-			delayUS := min(c.peers[id].probe.EchoesUS[id-1], uint64(health.ResponseTimeout.Microseconds()))
+		// isReachable depends on the result, so applyRules would not end if it were used here.
+		if p := &c.peers[id]; p.probe.Voting && !p.disconnected && !c.isSilent(id) {
+			delayUS := min(p.probe.EchoesUS[id-1], uint64(health.ResponseTimeout.Microseconds()))
 			delays = append(delays, time.Duration(delayUS)*time.Microsecond)
 		}
 	}

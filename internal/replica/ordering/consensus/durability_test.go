@@ -22,7 +22,7 @@ func getHighestLeaderTimeout(hosts []*simHost) (timeout time.Duration) {
 func TestEachLeaderFaultBesideSlowDisksKeepsPromisedLatency(t *testing.T) {
 	t.Parallel()
 	for _, slowDiskCount := range []int{5, 3, 7}[:suite.SelectCount(1, 3)] {
-		for _, fault := range leaderFaults {
+		for _, fault := range leaderFaults[:suite.SelectCount(5, uint64(len(leaderFaults)))] {
 			t.Run(fmt.Sprint(slowDiskCount, "/", fault.name), func(t *testing.T) {
 				t.Parallel()
 				s := startCluster(t, 30*time.Millisecond)
@@ -35,6 +35,25 @@ func TestEachLeaderFaultBesideSlowDisksKeepsPromisedLatency(t *testing.T) {
 					t.Errorf("the ten highest latencies are %v, expected a p99 under %s", latencies[len(latencies)-10:], promisedLatency)
 				}
 			})
+		}
+	}
+}
+
+// An idle cluster waits for no running fsync. A block of version 4 waits for the spool before the vote log.
+func TestIdlePayoutWaitsForThreeFsyncsInSeries(t *testing.T) {
+	t.Parallel()
+	const fsyncDelay = 200 * time.Millisecond
+	for isActivated, expected := range map[bool]int{false: 4, true: 3} {
+		s := startCluster(t, 30*time.Millisecond)
+		if isActivated {
+			requireActivationBlock(t, s, s.submitActivation(protocol.AllParties, 0), s.hosts)
+		}
+		height := len(s.hosts[0].chain)
+		s.runUntil(2*heartbeatInterval, func() bool { return len(s.hosts[0].chain) > height })
+		s.runFor(50 * time.Millisecond)
+		slowDisks(s.hosts, fsyncDelay)
+		if latency := measureLatencies(t, s, time.Millisecond)[0]; int(latency/fsyncDelay) != expected {
+			t.Errorf("latency is %s with fsyncs of %s, expected %d of them if isActivated is %t", latency, fsyncDelay, expected, isActivated)
 		}
 	}
 }

@@ -28,7 +28,7 @@ type Payloads interface {
 	// and each is checked again, with the same pointer, after every Wake.
 	CheckPayload(ancestors []*protocol.Block, block *protocol.Block, leader protocol.PartyID) protocol.Verdict
 	// FindActivatedVersion returns the highest block version that one of the held envelopes
-	// among refs activates, or 0. All of them are held once CheckPayload returns BlockValid.
+	// among refs activates, or 0. All of them are held once CheckPayload returns BlockValid or BlockSpooling.
 	FindActivatedVersion(refs []protocol.EnvelopeRef) uint8
 	// GetWaitingSince returns the time at which the oldest envelope that is neither
 	// finalized, expired nor in one of the excluded blocks had five acknowledgements, or

@@ -43,7 +43,7 @@ func (c *Core) findPipelineHead() (view uint64, digest protocol.Digest, ok bool)
 	digest = c.getCertifiedDigest()
 	for view = c.certifiedView; ; view++ {
 		vote := c.findOwnVote(Notarize, view+1)
-		if vote == nil {
+		if vote == nil || c.isPrepared(view+1) {
 			return view, digest, true
 		}
 		// In slot 1 the vote may rest on another nullification than c.highest.
@@ -128,7 +128,8 @@ func (c *Core) handleProposal(from protocol.PartyID, proposal *Proposal) {
 // notarizeProposals votes for the valid proposals from view on, in slot order.
 // It checks those above a Pending one too, so that their fetches overlap.
 func (c *Core) notarizeProposals(view uint64, parentDigest protocol.Digest) {
-	for isParentVoted, isParentAccepted := true, true; c.isInPipeline(view); view++ {
+	isParentVoted, isParentRecorded, isParentAccepted := true, true, true
+	for ; c.isInPipeline(view); view++ {
 		r := c.rounds[view]
 		if r == nil || r.proposal == nil || !c.hasValidParent(r.proposal.block, parentDigest) {
 			return
@@ -142,13 +143,11 @@ func (c *Core) notarizeProposals(view uint64, parentDigest protocol.Digest) {
 			c.term.hasInvalidProposal = true
 			return
 		}
-		isParentAccepted = isParentAccepted && (verdict == protocol.BlockSpooling || verdict == protocol.BlockValid && c.term.accepted != nil)
-		isParentVoted = isParentVoted && verdict == protocol.BlockValid && c.admitNotarize()
-		if isParentVoted {
-			c.castVote(Subject{Kind: Notarize, View: view, Digest: r.proposal.digest})
-			isParentAccepted = true
-		} else if isParentAccepted {
+		isParentAccepted = isParentAccepted && verdict != protocol.BlockPending
+		isParentVoted = isParentVoted && verdict == protocol.BlockValid && c.castNotarize(r)
+		if isParentAccepted && !isParentVoted {
 			c.term.accepted = r.proposal
+			isParentRecorded = isParentRecorded && c.prepareNotarize(r)
 		}
 		parentDigest = r.proposal.digest
 	}
@@ -184,7 +183,7 @@ func (c *Core) checkProposal(block, parent *protocol.Block, ancestors []*protoco
 		return protocol.BlockInvalid
 	}
 	verdict := c.payloads.CheckPayload(ancestors, block, GetLeader(block.View))
-	if verdict == protocol.BlockValid && block.Version != c.computeBlockVersion(parent, block.Envelopes) {
+	if verdict != protocol.BlockPending && block.Version != c.computeBlockVersion(parent, block.Envelopes) {
 		return protocol.BlockInvalid
 	}
 	return verdict

@@ -19,6 +19,9 @@ type round struct {
 	notarize, finalize tally
 	// proposal is the leader's first one.
 	proposal *heldBlock
+	// preparedSequence is the Sequence of the Output that writes this party's prepared vote for
+	// proposal. It is 0 if there is no such vote, or once that is cast.
+	preparedSequence uint64
 }
 
 // tally holds each party's first vote of one kind in one view. Signatures are

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -66,6 +67,8 @@ type checker struct {
 	parties    [protocol.PartyCount + 1]partyHistory
 	// signers holds the honest parties that have sent each vote.
 	signers map[Subject]protocol.PartySet
+	// disclosers holds those whose vote has left the host. It lacks a vote that is only in a vote log.
+	disclosers map[Subject]protocol.PartySet
 	// highestView is the highest first view of an honest vote.
 	highestView uint64
 	// blocks and digests hold every proposed block.
@@ -89,6 +92,7 @@ func newChecker() checker {
 		historyLimit:  math.MaxInt,
 		isCertifiable: make(map[Subject]bool),
 		signers:       make(map[Subject]protocol.PartySet),
+		disclosers:    make(map[Subject]protocol.PartySet),
 		blocks:        map[protocol.Digest]*protocol.Block{{}: {}},
 		digests:       []protocol.Digest{{}},
 		chain:         []protocol.Digest{{}},
@@ -177,7 +181,8 @@ func (c *checker) observeBlock(block *protocol.Block) protocol.Digest {
 }
 
 // observeVoteLog sees the records of a crashed host. A durable vote counts as cast
-// even if it was not sent, because it can leave the host inside a certificate.
+// even if it was not sent, because it can leave the host inside a certificate. One that may be
+// prepared cannot, unless that certificate is durable too.
 func (c *checker) observeVoteLog(h *simHost) {
 	if _, isEarlier := convertVoteLog(&h.sim.membership, h.id, h.disk.records); isEarlier {
 		return
@@ -192,7 +197,9 @@ func (c *checker) observeVoteLog(h *simHost) {
 		case *BackfillBlock:
 			c.observeBlock(message.Block)
 		case *Vote:
-			if message.Signer == h.id {
+			block := c.blocks[message.Digest]
+			mayBePrepared := message.Kind == Notarize && block != nil && block.Version >= protocol.BlockVersion5 && GetLeader(block.View) != h.id
+			if message.Signer == h.id && !mayBePrepared {
 				c.checkVote(h, message.Subject)
 			}
 		case *Certificate:
@@ -214,11 +221,12 @@ func (c *checker) observeMessage(h *simHost, data []byte) {
 	switch message := mustParse(data).(type) {
 	case *Vote:
 		if message.Signer == h.id {
+			c.checkFirstDisclosure(h, message.Subject)
 			c.checkVote(h, message.Subject)
 		}
 	case *Certificate:
-		if message.Signers.Contains(h.id) && !h.sim.adversary.parties.Contains(h.id) && !c.signers[message.Subject].Contains(h.id) && !hasDurableVote(h, message.Subject) {
-			panic(fmt.Sprintf("%s sends a certificate before its vote %s is durable", h.id, formatSubject(message.Subject)))
+		if message.Signers.Contains(h.id) {
+			c.checkFirstDisclosure(h, message.Subject)
 		}
 	case *Proposal:
 		if digest := c.observeBlock(message.Block); message.IsSigned() {
@@ -227,9 +235,42 @@ func (c *checker) observeMessage(h *simHost, data []byte) {
 	}
 }
 
-func hasDurableVote(h *simHost, subject Subject) bool {
-	record := encodeMessageRecord(signWithChecksum(h.id, subject))
-	return slices.ContainsFunc(h.disk.records, func(stored []byte) bool { return slices.Equal(stored[1:], record[1:]) })
+// checkFirstDisclosure sees each own vote that leaves h, also inside a certificate. The first time, the vote must
+// be in the vote log. A voter must also have the envelopes on disk, and have voted for an uncertified parent.
+func (c *checker) checkFirstDisclosure(h *simHost, subject Subject) {
+	if h.sim.adversary.parties.Contains(h.id) || c.disclosers[subject].Contains(h.id) {
+		return
+	}
+	c.disclosers[subject] = c.disclosers[subject].With(h.id)
+	// A compaction drops a vote that a finalization has made obsolete.
+	record, isDurable := encodeMessageRecord(signWithChecksum(h.id, subject)), c.signers[subject].Contains(h.id) || subject.getFirstView() <= h.core.finalizedView
+	for index := len(h.disk.records) - 1; index >= 0 && !isDurable; index-- {
+		isDurable = bytes.Equal(h.disk.records[index], record)
+	}
+	if !isDurable {
+		panic(fmt.Sprintf("%s sends %s before it is durable", h.id, formatSubject(subject)))
+	}
+	if subject.Kind != Notarize || GetLeader(subject.View) == h.id || c.signers[subject].Contains(h.id) {
+		return
+	}
+	block := c.blocks[subject.Digest]
+	if parent := (Subject{Kind: Notarize, View: block.ParentView, Digest: block.Parent}); parent.View > h.core.certifiedView && !c.signers[parent].Contains(h.id) {
+		panic(fmt.Sprintf("%s sends %s before its vote for the parent", h.id, formatSubject(subject)))
+	}
+	for _, ref := range block.Envelopes {
+		if !h.isSpooled(ref.Digest) {
+			panic(fmt.Sprintf("%s sends %s without envelope %d on disk", h.id, formatSubject(subject), getEnvelopeIndex(ref.Digest)))
+		}
+	}
+}
+
+func (h *simHost) isSpooled(digest protocol.Digest) bool {
+	for _, envelope := range slices.Backward(h.disk.spool) {
+		if envelope.Digest == digest {
+			return true
+		}
+	}
+	return false
 }
 
 func formatSubject(subject Subject) string {

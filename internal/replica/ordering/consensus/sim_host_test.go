@@ -325,7 +325,7 @@ func (h *simHost) startWriting() {
 			h.releaseOutput(output)
 		}
 	}
-	for ; len(h.waiting) > 0 && len(h.waiting[0].Records) == 0; h.waiting = h.waiting[1:] {
+	for ; len(h.waiting) > 0 && len(h.waiting[0].Records) == 0; h.waiting = slices.Delete(h.waiting, 0, 1) {
 		if len(h.syncs) == 0 {
 			h.releaseOutput(h.waiting[0])
 		} else if last := h.syncs[len(h.syncs)-1]; len(h.waiting[0].Messages) > 0 {
@@ -357,7 +357,7 @@ func (h *simHost) releaseOutput(output simOutput) {
 
 // releaseBlocks lets the host store the blocks whose required records are durable.
 func (h *simHost) releaseBlocks() {
-	for ; len(h.unstorable) > 0 && h.unstorable[0].RequiredSequence <= h.durableSequence; h.unstorable = h.unstorable[1:] {
+	for ; len(h.unstorable) > 0 && h.unstorable[0].RequiredSequence <= h.durableSequence; h.unstorable = slices.Delete(h.unstorable, 0, 1) {
 		h.storableHeight = h.unstorable[0].height
 		h.sim.checker.checkReleasedBlocks(h, h.unstorable[0].Output)
 	}

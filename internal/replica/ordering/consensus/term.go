@@ -19,7 +19,7 @@ type termState struct {
 	unannounced      *Certificate
 	requiredSequence uint64
 	announcedAt      instant
-	// accepted is the last proposal whose vote waits only for this party's spool, or nil.
+	// accepted is the last proposal whose vote waits only for this party's disk or rate limit, or nil.
 	accepted *heldBlock
 	// firstParents are the blocks that the known nullifications allow as the
 	// parent of slot 1.

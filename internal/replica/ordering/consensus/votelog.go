@@ -199,7 +199,7 @@ func (c *Core) replayVoteLog(stored Stored) error {
 	// that is written back into the file.
 	c.voteLog.mustReplace = true
 	for _, vote := range c.ownVotes {
-		c.countVote(vote)
+		c.restoreVote(vote)
 	}
 	return nil
 }

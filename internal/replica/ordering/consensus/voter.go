@@ -33,12 +33,19 @@ func areContradictory(a, b Subject) bool {
 	return a.Kind == Finalize && b.coversView(a.View) || b.Kind == Finalize && a.coversView(b.View)
 }
 
-// castVote is the only function that signs. It does nothing if the vote would
-// repeat or contradict a live one.
+// castVote does nothing if the vote would repeat or contradict a live one.
 func (c *Core) castVote(subject Subject) {
+	if vote := c.recordOwnVote(subject); vote != nil {
+		c.sendOwnVote(c.others, vote)
+		c.countVote(vote)
+	}
+}
+
+// recordOwnVote is the only function that signs. It returns nil if the vote would repeat or contradict a live one.
+func (c *Core) recordOwnVote(subject Subject) *Vote {
 	for _, vote := range c.ownVotes {
 		if vote.Subject == subject || c.isLive(vote) && areContradictory(vote.Subject, subject) {
-			return
+			return nil
 		}
 	}
 	vote := c.scheme.signVote(subject)
@@ -50,8 +57,7 @@ func (c *Core) castVote(subject Subject) {
 	}
 	c.ownVotes = append(c.ownVotes, vote)
 	c.persistMessage(vote)
-	c.sendOwnVote(c.others, vote)
-	c.countVote(vote)
+	return vote
 }
 
 // sendOwnVote sends a leader's Notarize vote as a Proposal, and a Nullify vote
@@ -82,7 +88,7 @@ func (c *Core) resendVotes(peer protocol.PartyID) {
 	// The peer may hold another nullification than the one that slot 1 rests on.
 	c.sendHighestCertificates(to)
 	for _, vote := range c.ownVotes {
-		if c.isLive(vote) && (vote.Kind == Finalize || vote.View > c.certifiedView) {
+		if c.isLive(vote) && (vote.Kind == Finalize || vote.View > c.certifiedView && !c.isPrepared(vote.View)) {
 			c.sendOwnVote(to, vote)
 		}
 	}
