@@ -1,6 +1,6 @@
-# Two faulty leaders beside slow disks take over 2 s to replace
+# Two leaders that proposed nothing beside slow disks took over 2 s to replace
 
-Status: open. Rank 2.
+Status: fixed. Rank 2.
 
 **Found by** a model that [reviewed the final rule](../review-changed-tests.md) of the [leader timeout](../quorum-response-time.md).
 
@@ -16,6 +16,7 @@ It was not run on real processes, nor with 9c60989. With three slow disks, their
 
 **Cause.** Three slow disks raise the margin of three parties, without which the others cannot end a term. A request then waits for that timeout twice, for two term changes and for its own slow fsyncs.
 
-**Options.** None was tried. A lower margin replaces honest leaders on such disks, which was [the worse failure](starved-cluster.md). A shorter timeout for a leader that has proposed nothing might separate the two cases.
+**Fix.** Proposals and probes [no longer wait for the disk](../proposals-ahead-of-the-disk.md), so the timeout for a proposal leaves the disks out. With fsyncs of 200 ms the p99 is now 1.5 s with three slow disks, and 1.8 s with five or seven.
+Leaders that [propose to exactly three honest parties](selective-proposals-beside-slow-disks.md) still take longer.
 
-**Test.** `TestFaultyLeadersBesideSlowDisksKeepPromisedLatency` has three slow disks. It requires the promise at 100 ms, and is an expected failure at 200 ms.
+**Test.** `TestFaultyLeadersBesideSlowDisksKeepPromisedLatency` and `TestEachLeaderFaultBesideSlowDisksKeepsPromisedLatency`.

@@ -86,9 +86,12 @@ func (c *Core) updateSyncDelay() {
 			delays = append(delays, time.Duration(delayUS)*time.Microsecond)
 		}
 	}
+	slices.Sort(delays)
+	t.ownSyncDelay, t.hiddenSyncDelay = c.getOwnSyncDelay(), 0
 	if len(delays) >= protocol.Quorum-1 {
-		slices.Sort(delays)
 		t.peerSyncDelay = delays[protocol.Quorum-2]
 	}
-	t.ownSyncDelay = c.getOwnSyncDelay()
+	if len(delays) >= protocol.Quorum {
+		t.hiddenSyncDelay = max(t.ownSyncDelay-delays[protocol.Quorum-1], 0)
+	}
 }

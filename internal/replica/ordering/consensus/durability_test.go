@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -37,6 +38,39 @@ func TestEachLeaderFaultBesideSlowDisksKeepsPromisedLatency(t *testing.T) {
 			})
 		}
 	}
+}
+
+// checkSelectiveProposals lets two leaders in a row propose to three honest parties, and neither vote nor ask for a later term.
+func checkSelectiveProposals(t *testing.T, slowDiskCount int, fsyncDelay time.Duration) error {
+	s := startCluster(t, 30*time.Millisecond)
+	slowDisks(s.hosts[protocol.PartyCount-slowDiskCount:], fsyncDelay)
+	measureLatencies(t, s, 2*time.Second)
+	faulty := getLeaders(s)
+	faulty[0].withholdsSignatures, faulty[1].withholdsSignatures = true, true
+	excluded := []*simHost{faulty[0], faulty[1], getLaterHost(faulty[1], 1), getLaterHost(faulty[1], 2)}
+	s.intercept = func(from, to *simHost, data []byte) bool {
+		if !slices.Contains(faulty, from) {
+			return true
+		}
+		if probe, isProbe := mustParse(data).(*Probe); isProbe {
+			probe.TargetTerm = 0
+			s.deliverLate(from, to, probe.Marshal(), 0)
+		}
+		return data[1] == typeProposal && !slices.Contains(excluded, to)
+	}
+	latencies := measureLatencies(t, s, 3*time.Second)
+	if p99 := latencies[len(latencies)-10]; p99 >= promisedLatency {
+		return fmt.Errorf("p99 is %s with %d disks of %s, expected under %s", p99, slowDiskCount, fsyncDelay, promisedLatency)
+	}
+	return nil
+}
+
+func TestSelectiveProposalsBesideSlowDisksKeepPromisedLatency(t *testing.T) {
+	t.Parallel()
+	if err := errors.Join(checkSelectiveProposals(t, 1, 200*time.Millisecond), checkSelectiveProposals(t, 3, 100*time.Millisecond)); err != nil {
+		t.Error(err)
+	}
+	suite.ExpectFailure(t, suite.KnownBug{Name: "selective-proposals-beside-slow-disks"}, func() error { return checkSelectiveProposals(t, 3, 200*time.Millisecond) })
 }
 
 // An idle cluster waits for no running fsync. A block of version 4 waits for the spool before the vote log.

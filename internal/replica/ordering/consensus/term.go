@@ -30,6 +30,8 @@ type termState struct {
 	hasInvalidProposal bool
 	// timedOutUntil is the time until which this party's last timeout explains a term change.
 	timedOutUntil instant
+	// echoAt is the time from which this party joins the three peers that ask for a later term.
+	echoAt instant
 	// target is the later term that this party asks for, or zero. It is not a
 	// vote: it is unsigned, and withdrawn as soon as its cause ends.
 	target uint64
@@ -41,7 +43,7 @@ func (c *Core) getTerm() uint64 { return GetTerm(c.certifiedView) }
 // later block can depend on, so that terms without a finalization leave nothing
 // uncertified behind.
 func (c *Core) enterTerm() {
-	c.term = termState{enteredAt: c.now}
+	c.term = termState{enteredAt: c.now, echoAt: never}
 	termStart, notarizedView := MakeView(c.getTerm(), 0), c.finalizedView
 	if count := len(c.notarizations); count > 0 {
 		notarizedView = c.notarizations[count-1].View
@@ -94,10 +96,7 @@ func (c *Core) nullifyUntil(term uint64) {
 func (c *Core) updateTargetTerm() {
 	var target uint64
 	if c.mayVote() {
-		target = c.findSupportedTerm(protocol.WeakQuorum, 0)
-		if target != 0 {
-			c.payloads.RecordSuspicion()
-		}
+		target = c.findEchoedTerm()
 		if c.isLeaderSuspected() {
 			target = max(target, c.selectNextTerm())
 		}
@@ -110,6 +109,21 @@ func (c *Core) updateTargetTerm() {
 	if target != c.term.target {
 		c.term.target, c.changed = target, true
 	}
+}
+
+// findEchoedTerm returns the term that three peers ask for, or zero. A party whose slow disk is not
+// in their timeouts first casts the votes that they may be waiting for, so that even a short term finalizes blocks.
+func (c *Core) findEchoedTerm() uint64 {
+	target := c.findSupportedTerm(protocol.WeakQuorum, 0)
+	if target == 0 {
+		c.term.echoAt = never
+		return 0
+	}
+	c.payloads.RecordSuspicion()
+	if c.term.echoAt = min(c.term.echoAt, c.now+c.timing.hiddenSyncDelay); !c.hasReached(c.term.echoAt) {
+		return 0
+	}
+	return target
 }
 
 // findSupportedTerm returns the highest later term that partyCount parties ask

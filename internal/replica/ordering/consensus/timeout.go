@@ -32,6 +32,8 @@ type timing struct {
 	roundTrip time.Duration
 	// peerSyncDelay is the time by which slow disks delay the votes of four peers, and ownSyncDelay those of this party.
 	peerSyncDelay, ownSyncDelay time.Duration
+	// hiddenSyncDelay is the part of ownSyncDelay that no two peers share. It is in no peer's peerSyncDelay.
+	hiddenSyncDelay time.Duration
 	// dueAt is the time since which this party expects a finalization. It may be
 	// in the future.
 	dueAt instant
