@@ -68,5 +68,5 @@ The checker now examines each vote when it first leaves a host, also inside a ce
 ## Tests that changed
 
 - `TestMarginDecaysAfterSlowDisks` examined a margin that disks no longer raise. Its limits now apply to starved hosts, and `TestLeaderTimeoutFallsAfterSlowDisks` requires the whole rise to be gone after 3 s.
-- An idle block may have 138 messages instead of 126, for the unsigned proposal and for the leader's keepalive, which had used up the old limit's slack.
+- An idle block may have 138 messages instead of 126, for the unsigned proposal and one keepalive: a vote now counts as sent only after its fsync.
 - The checker no longer counts a `notarize` vote of version 5 as cast just because a crashed host's vote log has it.

@@ -95,7 +95,7 @@ func TestIdleClusterMakesOneBlockASecond(t *testing.T) {
 		t.Errorf("21 idle seconds made %d blocks in %d views, expected about 20 of each", blockCount, viewCount)
 	}
 	if limit := (blockCount + 1) * (3*protocol.PartyCount + 2) * (protocol.PartyCount - 1); messageCount > limit {
-		t.Errorf("%d messages were sent, expected at most %d: two votes and a probe for each block and link, and the leader's unsigned proposal and keepalive", messageCount, limit)
+		t.Errorf("%d messages were sent, expected at most %d: two votes and a probe for each block and link, an unsigned proposal and one keepalive", messageCount, limit)
 	}
 }
 
