@@ -39,8 +39,13 @@ func runInSlots(t *testing.T, neededCount int) {
 	}
 }
 
-// acquireSlots holds neededCount slots until the test ends, or none. A slot is an
-// abstract socket name, which the kernel frees also if the process is killed.
+// tryLock takes a lock that the packages of one `go test` command share, or fails with EADDRINUSE.
+// A lock is an abstract socket name, which the kernel frees also if the process is killed.
+func tryLock(name string) (net.Listener, error) {
+	return net.Listen("unix", fmt.Sprintf("@custody-test-%d-%s", os.Getppid(), name))
+}
+
+// acquireSlots holds neededCount slots until the test ends, or none.
 func acquireSlots(t *testing.T, neededCount, slotCount int) (isAcquired bool) {
 	var slots []net.Listener
 	releaseSlots := func() {
@@ -49,7 +54,7 @@ func acquireSlots(t *testing.T, neededCount, slotCount int) (isAcquired bool) {
 		}
 	}
 	for index := range slotCount {
-		slot, err := net.Listen("unix", fmt.Sprintf("@custody-test-%d-slot-%d", os.Getppid(), index))
+		slot, err := tryLock(fmt.Sprint("slot-", index))
 		if errors.Is(err, syscall.EADDRINUSE) {
 			continue
 		}

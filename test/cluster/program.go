@@ -9,7 +9,9 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
+	"time"
 )
 
 var (
@@ -37,11 +39,22 @@ func GetProgram(t testing.TB, packagePath string) string {
 // executable, but does not link if the output has the right build ID. So the output starts
 // as a copy of the last executable of that name, from any package. A failed copy only costs a link.
 func runBuild(build *exec.Cmd, outputPath string) error {
+	// Two concurrent builds would each compile every package that the build cache lacks.
+	name := strings.TrimPrefix(outputPath, binaryDirectory)
+	lock, err := tryLock(name)
+	for ; errors.Is(err, syscall.EADDRINUSE); lock, err = tryLock(name) {
+		time.Sleep(slotPollInterval)
+	}
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+
 	cacheDirectory, err := os.UserCacheDir()
 	if err != nil {
 		cacheDirectory = binaryDirectory
 	}
-	cachedPath := filepath.Join(cacheDirectory, "custody-test", strings.TrimPrefix(outputPath, binaryDirectory))
+	cachedPath := filepath.Join(cacheDirectory, "custody-test", name)
 	if err := errors.Join(os.MkdirAll(filepath.Dir(cachedPath), 0o700), os.MkdirAll(filepath.Dir(outputPath), 0o700)); err != nil {
 		return err
 	}
