@@ -11,10 +11,10 @@ The large log had 1,500 proposals, 300,000 to 490,000 derived keys and 0.7 to 1.
 | `store check`, 300,000 requests | 43 s | 1.9 and 2.5 s | The workers evicted each other's block from a cache of one, so each entry decoded a whole envelope. Each reader now keeps its own. With 1.15 million requests it had taken 117 s. |
 | `reconcile --key` for one payout | 7.3 s | 0.03 s | It scanned all keys' entries. See [`--follow-chains`](readers-without-history.md#reconcile). |
 | `propose`, `inspect`, a dry run, a monitor's first pass | 1.3–3.0 s | 0.05–0.15 s | They [replayed the proposals](readers-without-history.md). |
+| 1,500 lookups in TypeScript or Python, with 30 ms between the parties | 15 s | 2.4 and 2.8 s | Lookups and cancellations have no batch route, and a client made 16 calls at a time. It now makes 128 of those. A higher limit for all methods made signing four times slower, because the batches shrank. |
 | `keys list` for a namespace | 15 µs a key | 4 µs a key | Three copies of 70 bytes of JSON filled the parties' bandwidth. Long JSON is now compressed. |
 | scattered retries and lookups | 3 times a new payout | about the same | See [their CPU time](lookup-cpu-time.md). |
 | a monitor's first pass for 2,000 keys with 600,000 of 1.1 million entries | 19 s | not changed | Each entry of a sparse chain needs about ten hashes, and a scan would take 6 s. Only a namespace chooses between the two, because single keys each have their own position. |
-| many lookups or cancellations in TypeScript or Python | 400–600 a second | not changed | They have no batch route, and a client makes 16 calls at a time by default. |
 | one call just after a batch that has saturated the cluster | 85 ms, against 10 ms | not changed | It was not examined. The parties' gap between envelopes is the likely cause. |
 
 ## Commands
@@ -72,7 +72,7 @@ The exception is `/chain-starts/`, which reads 16,000 entries in 125 ms.
 
 ## TypeScript and Python
 
-Both verified every answer, and their CPU time was the limit for payouts and keys.
+Both verified every answer, and their CPU time was the limit for payouts and keys. These times are with 16 calls at a time.
 
 | Method | TypeScript, 1 call | Many | Python, 1 call | Many |
 |---|--:|--:|--:|--:|

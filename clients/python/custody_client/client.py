@@ -26,7 +26,8 @@ class CustodyClient:
 
     url is the gateway, or several gateways of one submitter. token is the content of the gateway's token file.
     Without a verifier, the client trusts the gateway's verification. No attempt starts more than retry_timeout
-    seconds after the call. The two maximums apply to each method, and a request beyond the second gets "overloaded".
+    seconds after the call. The maximums apply to each method, and a request beyond max_pending_requests gets "overloaded".
+    Lookups and cancellations take one call each, so max_concurrent_single_calls replaces max_concurrent_calls for them.
     approvals has the parsed contents of up to 16 approval files. Each signing call carries them all, so use one
     client for each approved batch.
     """
@@ -41,11 +42,13 @@ class CustodyClient:
         tls_context: ssl.SSLContext | None = None,
         retry_timeout: float = 30,
         max_concurrent_calls: int = 16,
+        max_concurrent_single_calls: int = 128,
         max_pending_requests: int = 100_000,
     ) -> None:
         options = BatcherOptions(MAX_BATCH_SIZE, max_concurrent_calls, max_pending_requests, retry_timeout)
-        if not (retry_timeout > 0 and max_concurrent_calls > 0 and max_pending_requests > 0):
-            raise ValueError(f"expected positive limits, got {options}")
+        single = replace(options, max_batch_size=1, max_concurrent_calls=max_concurrent_single_calls)
+        if not (retry_timeout > 0 and max_concurrent_calls > 0 and max_concurrent_single_calls > 0 and max_pending_requests > 0):
+            raise ValueError(f"expected positive limits, got {options} and max_concurrent_single_calls={max_concurrent_single_calls}")
         transport = Transport([url] if isinstance(url, str) else url, token, tls_context)
         approvals_member = f',"approvals":{json.dumps(list(approvals))}' if approvals else ""
 
@@ -63,7 +66,6 @@ class CustodyClient:
         self._payouts: Batcher[Receipt] = create_batcher("/v1/payouts", "payouts", "receipt", approvals_member)
         self._messages: Batcher[Receipt] = create_batcher("/v1/sign-batch", "requests", "receipt", approvals_member)
         self._keys: Batcher[Key] = create_batcher("/v1/keys", "key_ids", "key")
-        single = replace(options, max_batch_size=1)
         self._lookups = Batcher[Receipt](single, False, lambda paths: [cast(Receipt, transport.send_call(f"/v1/receipts/{paths[0]}"))])
         self._cancellations = Batcher[CancelResult](single, True, lambda bodies: [cast(CancelResult, transport.send_call("/v1/cancel", bodies[0]))])
 

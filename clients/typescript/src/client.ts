@@ -16,8 +16,10 @@ export interface ClientOptions {
   approvals?: readonly Approval[];
   /** No attempt starts later than this after the call. The default is 30,000. */
   retryTimeoutMS?: number;
-  /** The number of HTTP calls in progress for each method. The default is 16. */
+  /** The number of HTTP calls in progress for each method that sends batches. The default is 16. */
   maxConcurrentCalls?: number;
+  /** The same for lookups and for cancellations, which take one call each. The default is 128. */
+  maxConcurrentSingleCalls?: number;
   /** The number of requests in progress for each method, beyond which one gets `overloaded`. The default is 100,000. */
   maxPendingRequests?: number;
 }
@@ -46,8 +48,10 @@ export class CustodyClient {
   private readonly lookups: Batcher<Receipt>;
   private readonly cancellations: Batcher<CancelResult>;
 
-  constructor({ url, token, verifier, approvals = [], retryTimeoutMS = 30_000, maxConcurrentCalls = 16, maxPendingRequests = 100_000 }: ClientOptions) {
-    for (const [name, value] of Object.entries({ retryTimeoutMS, maxConcurrentCalls, maxPendingRequests })) {
+  constructor({
+    url, token, verifier, approvals = [], retryTimeoutMS = 30_000, maxConcurrentCalls = 16, maxConcurrentSingleCalls = 128, maxPendingRequests = 100_000,
+  }: ClientOptions) {
+    for (const [name, value] of Object.entries({ retryTimeoutMS, maxConcurrentCalls, maxConcurrentSingleCalls, maxPendingRequests })) {
       if (!(value >= 1)) throw new RangeError(`${name} is ${value}, expected at least 1`);
     }
     const transport = new Transport(typeof url === "string" ? [url] : url, token);
@@ -62,8 +66,9 @@ export class CustodyClient {
     this.payouts = createBatcher("/v1/payouts", "payouts", "receipt", approvalsMember);
     this.messages = createBatcher("/v1/sign-batch", "requests", "receipt", approvalsMember);
     this.keys = createBatcher("/v1/keys", "key_ids", "key");
-    this.lookups = new Batcher({ ...options, maxBatchSize: 1 }, false, async ([path]) => [await transport.sendCall<Receipt>(`/v1/receipts/${path}`)]);
-    this.cancellations = new Batcher({ ...options, maxBatchSize: 1 }, true, async ([body]) => [await transport.sendCall<CancelResult>("/v1/cancel", body)]);
+    const single = { ...options, maxBatchSize: 1, maxConcurrentCalls: maxConcurrentSingleCalls };
+    this.lookups = new Batcher(single, false, async ([path]) => [await transport.sendCall<Receipt>(`/v1/receipts/${path}`)]);
+    this.cancellations = new Batcher(single, true, async ([body]) => [await transport.sendCall<CancelResult>("/v1/cancel", body)]);
   }
 
   /** Signs a private payout. The same fields give a receipt for the same log entry, so repeating the call pays nothing twice. */

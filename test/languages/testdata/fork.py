@@ -6,7 +6,7 @@ import sys
 
 from custody_client import CustodyClient
 
-client = CustodyClient(sys.argv[1], "token", max_concurrent_calls=1)
+client = CustodyClient(sys.argv[1], "token", max_concurrent_single_calls=1)
 # Retry-After keeps the worker waiting for 2 s.
 pending = client.get_receipt("parent")
 if os.fork() == 0:
