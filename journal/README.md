@@ -26,6 +26,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [A measured window for catching up](catch-up-window.md)
 - [Returning parties on separate machines](reference-runs.md)
 - [The time that a restart takes](restart-time.md)
+- [Where a returning party's time goes](returning-parties.md)
 
 ## Keys and signing
 

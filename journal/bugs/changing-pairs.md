@@ -38,9 +38,13 @@ The misses with random pairs are of that kind, since their absences are a few se
 
 **Decision.** A returning party counts as one of the five only after the return bound, as the [security model](../../docs/security.md#returning-parties) now says. On fast links a [measured window](../catch-up-window.md) has since raised the rate of a catch-up.
 
-**Why it is open.** The floor explains the long absences. It does not explain the misses with random pairs, and the return bound only describes them. They were not measured again after the measured window.
+**Random pairs have long absences too.** A paused party is in the next pair with a probability of 2/7, so its absence has no limit. In a [traced run](../returning-parties.md) of 60 s with seed 2, on separate machines with an MTU of 60,000,
+the worst window was 2,507 ms. One party had been drawn repeatedly, and was away for **26.4 s**. It had missed 18.7 MB, which take 1.5 s of the link. With the live envelopes, a reconnection and a receipt, the floor is 1.8 s. The stall was 2.36 s, and its bound 5.4 s.
+The other 17 returns followed absences of 2.1 to 6.8 s, and stalled for 0.35 to 1.21 s. So the earlier claim that the misses come from absences of a few seconds was wrong for this run.
 
-At [100,000 payouts/s](../fast-network.md) on 1 Gbit/s, a pair catches up at about 370,000 a second. A failure 4 s after its return from a pause of 15 s stalled calls for up to 2.9 s.
+**Why it is open.** A stall is about 0.55 s plus T/14.5, and passes 2 s at T = 21 s. No design moves that point beyond 33 s, so the rest is the deliberate return bound. A model that did not write the changes has yet to judge that.
+
+At 100,000 payouts/s on 1 Gbit/s, a pair now catches up from a pause of 15 s in 2.3 to 3.8 s, and a failure 4 s after its return [misses nothing](../returning-parties.md).
 
 **Test.** `TestChangingPairsKeepPromisedLatency` runs `random-pairs`, and is an expected failure that depends on timing. At its 1,000 payouts/s, the bug can show only on a slow host: one run on two cores had a worst window of 823 ms. `BenchmarkFaults` runs 12,000/s, and requires the return bound at each step.
 The test once required 2 s of a pair that had missed 3.2 MB on 12 Mbit/s, which that link cannot carry. That scenario now tests [the speed of the catch-up](slow-link-catch-up.md).

@@ -1,6 +1,6 @@
 # A restarted pair can miss the return bound
 
-Status: open. Rank 2.
+Status: fixed. Rank 2.
 
 **Found by** the model that ran the schedules on the reference network.
 
@@ -10,7 +10,7 @@ Status: open. Rank 2.
 
 **What was fixed.** f731bf7 made [seven changes](../restart-time.md) to the start, and paced the handshakes. On separate machines the longest stall after 1 s fell to 1.14 to 1.36 s, and with 30 submitters to 2.9 s.
 
-**What remains.** The start needs CPU time, so a slow host still misses the bound. I ran `restart-1s` on one shared machine:
+**What remained.** The start needs CPU time, so a slow host still missed the bound. I ran `restart-1s` on one shared machine:
 
 | Payouts a second | Cores | Load average | Worst return, ms | Misses |
 |--:|--:|--:|--:|--:|
@@ -25,4 +25,7 @@ The 6.0 s for other messages are their bytes: 230 for each at 12,000/s take 3.3 
 
 [Nine later restarts](../fast-network.md#the-reference-network) on separate machines took 1.09 to 1.64 s.
 
-**Test.** `TestRestartedPairKeepsReturnBound` is an expected failure that depends on timing. At its 1,000 payouts/s, the bug shows only on a slow host.
+**Fix.** The wait for absent peers overlaps the replay, the headers are fetched before the reports, and a leader that stopped during the outage is replaced as soon as that ends.
+[Nine restarts](../returning-parties.md) on separate machines took 0.67 to 0.88 s, where the old build took 0.75 to 1.36 s. Seven parties that share two busy cores can still exceed the bound.
+
+**Test.** `TestRestartedPairKeepsReturnBound` has the same limit as before, and needs an idle machine. `TestWaitForAbsentPeersOverlapsTheReplay` and `TestLeaderThatStoppedInAnOutageIsReplacedAtItsEnd` check the rules in virtual time.

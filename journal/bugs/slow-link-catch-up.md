@@ -1,6 +1,6 @@
 # On a slow link, a catch-up fetches large messages twice
 
-Status: open. Rank 2.
+Status: fixed. Rank 2.
 
 **Found by** the model that [measured the window for catching up](../catch-up-window.md#large-ranges-on-a-slow-link). It was first listed with [another cause](distance-counts-as-congestion.md).
 
@@ -20,6 +20,8 @@ Status: open. Rank 2.
 
 None reached the limit, and each would delay the replacement of a failed peer on the reference network. So none was kept.
 
-**Left to try.** One budget of open bytes for both kinds of fetch, which follows the rate at which bytes arrive. A second request would then wait while the link is full.
+**Fix.** No envelope has two open requests. A range is fetched by digest only after the transfer service has returned it, a reconnection repeats no query, and pending envelopes are left to the clients that resend them.
+A party now fetches 3.2 MB, and signing resumes after [about 3.6 s](../returning-parties.md). The cost is that an envelope which no client resends is fetched up to two grace periods later.
 
-**Test.** `TestPairThatReturnsOnLimitedLinksCatchesUpAtTheirSpeed` is an expected failure. It failed its limit in every run.
+**Test.** `TestPairThatReturnsOnLimitedLinksCatchesUpAtTheirSpeed` has the same limit as before, which is about 0.5 s above what the link allows. `TestRangeIsFetchedByDigestOnlyAfterItsReturn`, `TestRangeOmitsQueriedEnvelopes` and
+`TestResentEnvelopesAreNotFetched` count the requests in virtual time.

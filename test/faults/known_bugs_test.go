@@ -37,40 +37,10 @@ func newScheduleScenario(name string, length time.Duration) scenario {
 	return scenario{name: name, inject: func(r *run) { r.runSchedule(name, length) }}
 }
 
-func TestRestartedPairKeepsReturnBound(t *testing.T) {
-	result := measureScenario(t, newScheduleScenario("restart-1s", 12*time.Second), knownBugRate)
-	suite.ExpectFailure(t, suite.KnownBug{Name: "restart-return", DependsOnTiming: true}, func() error {
-		worst := schedule.FindWorstReturn(result.returns)
-		if worst.Stall > worst.Bound {
-			return fmt.Errorf("signing resumed in %s, expected at most %s", worst.Stall, worst.Bound)
-		}
-		return nil
-	})
-}
-
 // Five honest parties run at all times, and the quorum often needs one that has just returned.
 func TestChangingPairsKeepPromisedLatency(t *testing.T) {
 	result := measureScenario(t, newScheduleScenario("random-pairs", 12*time.Second), knownBugRate)
 	suite.ExpectFailure(t, suite.KnownBug{Name: "changing-pairs", DependsOnTiming: true}, func() error { return checkPromisedLatency(result) })
-}
-
-// The limited links, and not the host, determine how long the returning pair fetches. It may take
-// a second, and the time in which the bandwidth that the live messages leave carries the missed ones.
-func TestPairThatReturnsOnLimitedLinksCatchesUpAtTheirSpeed(t *testing.T) {
-	limited := newScheduleScenario("return-8s", time.Second)
-	limited.limitsBandwidth = true
-	worst := schedule.FindWorstReturn(measureScenario(t, limited, testProfile.rate).returns)
-	if worst.Absence == 0 {
-		t.Fatal("no step of the schedule needed a returning party")
-	}
-	messageByteRate, linkByteRate := testProfile.rate*float64(testProfile.limitedMessageSize), float64(testProfile.bandwidth)*1e6/8
-	limit := time.Second + time.Duration(float64(worst.Absence)*messageByteRate/(linkByteRate-messageByteRate))
-	suite.ExpectFailure(t, suite.KnownBug{Name: "slow-link-catch-up", DependsOnTiming: true}, func() error {
-		if time.Duration(worst.Stall) > limit {
-			return fmt.Errorf("signing resumed in %s, expected at most %s", worst.Stall, limit)
-		}
-		return nil
-	})
 }
 
 func TestSingleCallsUnderFaultsKeepPromisedLatency(t *testing.T) {

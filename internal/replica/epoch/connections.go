@@ -25,9 +25,9 @@ type Connections struct {
 	epoch    *Epoch
 
 	mutex sync.Mutex // guards the fields below
-	// connected has the peers that have connected on the consensus lane. The fourth did at quorumConnectedAt.
-	connected         protocol.PartySet
-	quorumConnectedAt time.Time
+	// connected has the peers that have connected on the consensus lane. The third did at connectedAt.
+	connected   protocol.PartySet
+	connectedAt time.Time
 }
 
 // StartConnections serves listener, which it closes, until ctx ends. The caller must call Stop.
@@ -72,15 +72,15 @@ func (c *Connections) recordConnection(peer protocol.PartyID) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.connected = c.connected.With(peer)
-	if c.quorumConnectedAt.IsZero() && c.connected.Count() >= protocol.Quorum-1 {
-		c.quorumConnectedAt = time.Now()
+	if c.connectedAt.IsZero() && c.connected.Count() >= protocol.WeakQuorum {
+		c.connectedAt = time.Now()
 	}
 }
 
-func (c *Connections) getQuorumConnectedAt() time.Time {
+func (c *Connections) getConnectedAt() time.Time {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.quorumConnectedAt
+	return c.connectedAt
 }
 
 func (c *Connections) serveConnection(conn *transport.Conn) {

@@ -94,7 +94,7 @@ func New(configuration Config) (*Epoch, error) {
 		Replica: configuration.Replica, Store: store, Machine: configuration.Machine, Chain: e.chain, Files: configuration.Files, Transfer: configuration.Transfer,
 		IsQuorumAhead:     func() bool { return e.collector.IsQuorumAhead() },
 		GetJoiners:        configuration.Heartbeats.GetJoiners,
-		ConnectedAt:       configuration.Connections.getQuorumConnectedAt(),
+		ConnectedAt:       configuration.Connections.getConnectedAt(),
 		CheckRulesSupport: configuration.Heartbeats.CheckRulesSupport,
 		Consensus:         e.consensusMesh, Control: e.controlMesh, Envelopes: e.envelopeMesh, Logger: configuration.Logger, Metrics: configuration.Metrics,
 	}, configuration.LastBlock)

@@ -121,11 +121,14 @@ func newCore(config Config, clusterID protocol.Digest, scheme signatureScheme, l
 		rounds:         make(map[uint64]*round),
 		nullifyTallies: make(map[Subject]*tally),
 		chain:          newChain(stored.Finalized),
-		recovery:       recovery{challenge: config.Challenge, connectedAt: config.ConnectedAt, answeredAt: never, quorumAt: never, catchUpView: unknownView},
+		recovery:       recovery{challenge: config.Challenge, contactedAt: never, answeredAt: never, quorumAt: never, catchUpView: unknownView},
 		estimator:      marginEstimator{measuringSince: never},
 		changed:        true,
 
 		changeProbeBudget: rate.NewLimiter(rate.Every(keepaliveInterval), changeProbeBurst),
+	}
+	if !config.ConnectedAt.IsZero() {
+		c.recovery.contactedAt = config.ConnectedAt.Sub(now)
 	}
 	for _, id := range c.others.ListMembers() {
 		c.peers[id] = newPeer()

@@ -55,7 +55,7 @@ type Config struct {
 	// Challenge must come from crypto/rand at each start. Recovery is unsafe if
 	// a peer's report from an earlier start can match it.
 	Challenge [32]byte
-	// ConnectedAt is when the fourth peer connected, if that was before the core's start, and
+	// ConnectedAt is when the third peer connected, if that was before the core's start, and
 	// otherwise zero. The messages of the connected peers have waited in the sockets.
 	ConnectedAt time.Time
 }

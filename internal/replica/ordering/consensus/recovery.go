@@ -51,8 +51,8 @@ type recovery struct {
 	nextQueryAt instant
 	// reportCount is the largest number of concurrent reports so far.
 	reportCount int
-	// connectedAt is that of Config.
-	connectedAt time.Time
+	// contactedAt is when three peers, of which one is honest, had connected or reported, or never.
+	contactedAt instant
 	// answeredAt is when getMinReportCount peers had sent their first report, or never.
 	answeredAt instant
 	// quorumAt is when reportCount reached getMinReportCount, or never.
@@ -193,6 +193,9 @@ func (c *Core) handleReport(from protocol.PartyID, report *Report) {
 	if state.firstSequence == 0 || state.incarnation != report.Incarnation {
 		// This incarnation may have started after any query sent so far.
 		*state = reportState{incarnation: report.Incarnation, firstSequence: r.sequence + 1}
+		if c.countReporters() >= protocol.WeakQuorum {
+			r.contactedAt = min(r.contactedAt, c.now)
+		}
 		if c.countReporters() >= r.getMinReportCount() {
 			r.answeredAt = min(r.answeredAt, c.now)
 			c.expediteQuery()
@@ -294,14 +297,14 @@ func (c *Core) advanceRecovery() {
 
 // getAbsenceStart returns the time from which a party with four reports waits for the other two, whose
 // first reports would hold the evidence of lost votes. That is when the four had sent theirs. A peer sends
-// a probe once it is connected, so the wait for one that has sent nothing began when the four had connected.
+// a probe once it is connected, so the wait for one that has sent nothing began at recovery.contactedAt.
 func (c *Core) getAbsenceStart() instant {
 	r := &c.recovery
 	isReportDue := slices.ContainsFunc(c.peers[:], func(p peer) bool { return p.heardAt != 0 && p.report.firstSequence == 0 })
-	if r.connectedAt.IsZero() || isReportDue {
+	if isReportDue {
 		return r.answeredAt
 	}
-	return r.connectedAt.Sub(c.start)
+	return r.contactedAt
 }
 
 // confirmRejoin counts the peers whose last probe shows a finalization of at least rejoinView.

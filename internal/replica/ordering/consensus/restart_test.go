@@ -116,11 +116,34 @@ func TestWaitForAbsentPeersOverlapsTheReplay(t *testing.T) {
 		restarted.simulateCrash()
 		s.runFor(2 * heartbeatInterval)
 		restarted.startCore()
-		restarted.core.recovery.connectedAt = restarted.core.start.Add(-minAbsence)
+		restarted.core.recovery.contactedAt = -minAbsence
 		waitForPhase(t, s, PhaseResumed, restarted)
 		if elapsed := restarted.core.now; elapsed < test.minElapsed || elapsed > test.maxElapsed {
 			t.Errorf("%s: the party resumed after %s, expected %s to %s", name, elapsed, test.minElapsed, test.maxElapsed)
 		}
+	}
+}
+
+// One pair is away, and returns only some time after the leader and another party have paused.
+func TestLeaderThatStoppedInAnOutageIsReplacedAtItsEnd(t *testing.T) {
+	t.Parallel()
+	const roundTrip, outage = 30 * time.Millisecond, 600 * time.Millisecond
+	s := startCluster(t, roundTrip)
+	leader := getLeaders(s)[0]
+	getLaterHost(leader, 3).pauseFor(time.Second + outage)
+	getLaterHost(leader, 4).pauseFor(time.Second + outage)
+	for end := s.now + time.Second + outage; s.now < end; s.runFor(10 * time.Millisecond) {
+		s.submitEnvelope(0)
+		if end-s.now <= outage {
+			leader.pauseFor(time.Minute)
+			getLaterHost(leader, 5).pauseFor(time.Minute)
+		}
+	}
+	successor, returnedAt := getLaterHost(leader, 1), s.now
+	term := successor.core.getTerm()
+	s.runUntil(time.Second, func() bool { return successor.core.getTerm() > term })
+	if elapsed := s.now - returnedAt; elapsed > 4*roundTrip {
+		t.Errorf("the term ended %s after the outage, expected at most %s", elapsed, 4*roundTrip)
 	}
 }
 

@@ -32,6 +32,8 @@ type termState struct {
 	timedOutUntil instant
 	// echoAt is the time from which this party joins the three peers that ask for a later term.
 	echoAt instant
+	// leaderAbsentAt is when the leader last began to count as absent, or zero.
+	leaderAbsentAt instant
 	// target is the later term that this party asks for, or zero. It is not a
 	// vote: it is unsigned, and withdrawn as soon as its cause ends.
 	target uint64

@@ -102,7 +102,7 @@ func (c *Core) getStepTimeout(step time.Duration) time.Duration {
 
 func (c *Core) isLeaderSuspected() bool {
 	leader := GetLeader(c.certifiedView)
-	if leader == 0 || c.term.hasInvalidProposal || leader != c.self && !c.isReachable(leader) {
+	if leader == 0 || c.term.hasInvalidProposal || leader != c.self && (!c.isReachable(leader) || c.isLeaderAbsent(leader)) {
 		return true
 	}
 	// A leader stops voting for a moment if one finalization delivers more blocks than
