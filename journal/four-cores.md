@@ -66,5 +66,5 @@ The parties had more steal time in each run of `59490f2`, but its best run had t
 
 ## A second series
 
-The question is whether the [cheaper arithmetic](goodput.md) and the later credits bring the worst window under 1 s, with the cold start, for payouts and for private payouts.
+The question is whether the cheaper arithmetic and the later credits bring the worst window under 1 s, with the cold start, for payouts and for private payouts.
 The set-up is the one above, and the two kinds alternate.
