@@ -40,3 +40,8 @@ The figures of the queue model are exact. The real ones are the highest p99 of a
 - **A saturated client spent its grant on envelopes.** At 1% loss, 1,450 requests a second took 5,000 credits a second. It now holds an envelope back while those in flight take a fifth of the grant.
 - **A gap between two bursts of answers counted as growth** while a stall's backlog drained, so new calls overtook the oldest. That made several tests of the model chaotic. The threshold now grows with the backlog.
 - [Brief silences no longer count as a recovery](bugs/overload-taken-for-recovery.md).
+
+## On separate machines
+
+**The question.** Do 400 clients reach 100,000 payouts/s from an idle cluster without a refusal, also with two faulty parties, and do 120 and 400 clients stay under 1 s at 12,000/s?
+One machine cannot answer it: on 32 shared cores, 400 clients saturate the host with either build. Seven parties and six client machines of eight cores are enough.

@@ -248,11 +248,12 @@ func (a *admission) isGrowing(queue *waitQueue) bool {
 	return queue.getGrowth() > max(a.grant.Limit/4, (queue.load.getCost()-queue.excess)/12)
 }
 
-// isOverloaded reports whether queue has grown for overloadDuration, or has refused a call for overload within that
-// time. Within overloadMemory, any growth continues the overload.
+// isOverloaded reports whether queue has grown for overloadDuration and by a whole grant, or has refused a call for overload
+// within that time. A smaller growth delays its calls by less than one latency. Within overloadMemory, any growth continues the overload.
 func (a *admission) isOverloaded(now time.Time, queue *waitQueue) bool {
 	sinceOverload := now.Sub(queue.overloadedAt)
-	return sinceOverload < overloadDuration || a.isGrowing(queue) && (queue.growthDuration > overloadDuration || sinceOverload < overloadMemory)
+	hasGrown := queue.growthDuration > overloadDuration && queue.getGrowth() > a.grant.Limit
+	return sinceOverload < overloadDuration || a.isGrowing(queue) && (hasGrown || sinceOverload < overloadMemory)
 }
 
 // decideCalls returns the calls that have a new verdict. It must be called after the
