@@ -79,7 +79,7 @@ Under overload on loopback the SDK sent 1,030 to 1,060 bytes a signature before,
 I logged the cause of each hedge on eight saturated cores. My guess was that a party with a backlog keeps returning results, unlike a faulty one. That was wrong: starved parties sent nothing for 100 to 570 ms.
 Under overload most hedges replaced all sessions of such a silent party at once, up to 9,000 payouts. Just below saturation, most replaced a job that had just become late.
 
-What two faulty parties cannot imitate is that the lags of three or more scatter. [The rule](../docs/design/coordinator.md#hedges) uses that, and only above 24,000 requests a second, so it never delays a hedge at the promised load.
+What two faulty parties cannot imitate is that the lags of three or more scatter. [The rule](../internal/coordinator/scheduler/doc.go) uses that, and only above 24,000 requests a second, so it never delays a hedge at the promised load.
 While the parties lack capacity, a silent party's sessions are replaced once they are late. A party that really pauses under overload therefore costs up to one slack more than before.
 
 | Eight cores of a busy host, single runs | Nonces a signature |

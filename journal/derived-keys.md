@@ -3,7 +3,7 @@
 ## The problem
 
 A platform needs a key for each merchant, because limits, freezes and monitors work by key. Each independent key needed five offline approvals and about 10 kB at each party, again at each refresh, and a
-cluster had at most 100,000. The target is ten million. [Derived keys](../docs/design/derived-keys.md) has the design that resulted. All figures below are from three cores of a shared AMD EPYC, with the vector build unless noted.
+cluster had at most 100,000. The target is ten million. [Derived keys](../docs/design/keys.md#derived-keys) has the design that resulted. All figures below are from three cores of a shared AMD EPYC, with the vector build unless noted.
 
 ## Who adds the tweak
 

@@ -122,7 +122,7 @@ With the backoff, callers at 2,000/s recovered in 12.8, 12.6 and 12.9 s. They di
 
 ## Third design: a stage in front of the server
 
-The maintained server stays, but reads only the streams that will run ([design](../docs/design/gateway-admission.md)). This replaced the read-ahead backlog, the yielding,
+The maintained server stays, but reads only the streams that will run ([design](../internal/gateway/admission/doc.go)). This replaced the read-ahead backlog, the yielding,
 the refusal for each abandoned call, and the `Retry-After` and backoff of 8 to 12 s, which had been tuned to this one outage. By the profiles, a shed call costs 3 to 5 µs, TLS included.
 
 All figures are from 11 cores of a shared machine with a load average of 35 to 100. **The gateway's one core signed between 5,000 and 13,000/s from minute to

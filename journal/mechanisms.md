@@ -110,7 +110,7 @@ In `a8fad8c` the transfer service also kept one average over all its servers, wh
 | the rate of answers to those queries | `ordering/answer.go` | `transfer/budget.go`, for all stored data |
 | the size of a store's responses | `storesync/pacer.go` | removed; it follows that rate |
 | the window of ranges in a catch-up | | added and removed again |
-| the gateway's [permits for new calls](../docs/design/gateway-admission.md) | | `gateway/admission` |
+| the gateway's [permits for new calls](../internal/gateway/admission/doc.go) | | `gateway/admission` |
 
 Two new rules also react to load, with fixed thresholds, and are not counted. The coordinator compresses its packages while a link has a queue, and it limits the rate of its hedges.
 With them the count would be 6.

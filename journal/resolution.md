@@ -1,6 +1,6 @@
 # Resolving request IDs before the vote
 
-This is the protocol's side of [A log for ten years](ten-year-log.md): the resolver, a joiner's questions and old envelopes. [The manual](../docs/design/resolution.md) has the result.
+This is the protocol's side of [A log for ten years](ten-year-log.md): the resolver, a joiner's questions and old envelopes. [The manual](../docs/design/storage.md#joiners) has the result.
 This page says where it departs from the design, and why. Figures from the simulation are at a round trip of 30 ms and 100 Mbit/s.
 
 ## The voters' wait

@@ -4,7 +4,7 @@ A model that wrote none of the code read it, and then used real processes. No pe
 
 ## The security argument
 
-The model compared each claim of [the argument](../docs/design/derived-keys.md#security-argument) with the code. It found no gap in the reduction, which takes the unforgeability of FROST3 as given. It did not check the vector arithmetic.
+The model compared each claim of [the argument](../docs/design/keys.md#security-argument) with the code. It found no gap in the reduction, which takes the unforgeability of FROST3 as given. It did not check the vector arithmetic.
 
 | Claim | Code | Result |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Model review of the joiner and of old envelopes, as built
 
-A model that wrote none of it compared [the manual](../docs/design/resolution.md) with the code, and then ran real processes. The [earlier review](review-ten-year-log.md) covered only the design, from which
+A model that wrote none of it compared [the manual](../docs/design/storage.md#joiners) with the code, and then ran real processes. The [earlier review](review-ten-year-log.md) covered only the design, from which
 [the resolver](resolution.md) and [the joiner](joiner.md) depart. It found no schedule that logs an ID twice, or that gives a wrong refusal or absence, with at most two faulty parties.
 
 ## Bugs

@@ -4,7 +4,7 @@ A model that wrote none of the reviewed code did this review, and wrote the fixe
 
 ## Rejoining with four reports
 
-The rule is safe within the fault model, and [the design page](../docs/design/consensus.md#why-a-rejoined-party-contradicts-no-lost-vote) has the proof.
+The rule is safe within the fault model, and [the design page](../docs/design/recovery.md#why-a-rejoined-party-contradicts-no-lost-vote) has the proof.
 A wiped or detectably old disk still needs five reports. Only an undetected rollback, or an operator's `--force`, gets by with four, and that party is then one of the two faulty ones.
 
 The simulation compared a party's bound with its lost votes only at the fifth report. It now does so on resuming too. Two directed schedules hide votes two pipelines

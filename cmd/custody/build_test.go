@@ -18,7 +18,7 @@ func TestDocumentedProductionBuildsPinTheToolchain(t *testing.T) {
 		t.Fatalf("go.mod requires Go %s, but the vector arithmetic builds only with Go 1.26 and 1.27", module.Go.Version)
 	}
 	command := regexp.MustCompile(`(?:GOTOOLCHAIN=(\S+) )?GOEXPERIMENT=simd go (?:build|install)`)
-	for _, path := range []string{"README.md", "docs/operations.md", "docs/design/arithmetic.md"} {
+	for _, path := range []string{"README.md", "docs/operations.md", "docs/reference/deployment.md"} {
 		matches := command.FindAllStringSubmatch(string(assert.RequireValue(os.ReadFile(root+path))), -1)
 		if len(matches) == 0 {
 			t.Errorf("%s has no production build", path)

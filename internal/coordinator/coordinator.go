@@ -1,7 +1,3 @@
-// Package coordinator runs FROST sessions with the parties' signers, for the SDK
-// and for a replica that publishes checkpoints. It adds nonce commitments, jobs and
-// a clock to package scheduler, which makes every decision. Its owner receives on
-// the connections and waits for the events of each task; it calls nothing back.
 package coordinator
 
 import (

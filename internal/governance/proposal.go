@@ -1,6 +1,3 @@
-// Package governance defines how operators change keys and permissions:
-// proposals, approvals, their log entries, and the rules that the state machine
-// and an auditor both apply to them. It does no I/O.
 package governance
 
 import (

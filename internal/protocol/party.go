@@ -1,5 +1,3 @@
-// Package protocol defines the cluster's fixed parameters and the canonical
-// encodings that are hashed or signed: genesis, envelopes and blocks.
 package protocol
 
 import (

@@ -1,13 +1,3 @@
-// Package sdk is the engine behind package client. It owns the connections to the
-// parties, and verifies everything that they send.
-//
-// Requests are grouped in these ways, each under one name:
-//
-//   - A call is the requests that one caller waits for.
-//   - An envelope is the requests, of one or many calls, that the parties order
-//     together. Its submission is its state in one epoch.
-//   - A task is the requests of an envelope that are signed or read together.
-//   - A session is one attempt at a task, and a job is one party's part of it.
 package sdk
 
 import (

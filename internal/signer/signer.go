@@ -1,9 +1,3 @@
-// Package signer holds one party's key shares and nonces, and releases a
-// signature share only for a request that it has itself found in the log.
-//
-// A signer talks only to its own party's replica and does not trust it. The only
-// call that produces a share is in package gate; the only code that hands out a
-// nonce is in package nonce.
 package signer
 
 import (

@@ -11,7 +11,7 @@ The operators then roll back party B, which has also cast that `finalize`. None 
 **Cause.** `rejoined` said that the party would contradict no lost vote in future. Operators also read it as "this party no longer uses up a fault", but the votes that it had cast while resumed still did, until the others had moved past them.
 
 **Fix.** A probe states the highest finalization in its sender's vote log. A party shows `rejoined` only once four peers state one at or above its own at the rejoin. Any party that is rolled back afterwards gets it
-in a report, and casts no vote about those views. [The design page](../../docs/design/consensus.md#why-a-rejoined-party-contradicts-no-lost-vote) has the argument. The party votes as early as before.
+in a report, and casts no vote about those views. [The design page](../../docs/design/recovery.md#why-a-rejoined-party-contradicts-no-lost-vote) has the argument. The party votes as early as before.
 
 | Option | Result |
 |---|---|

@@ -1,9 +1,3 @@
-// Package history records what clients, monitors and signers send and receive,
-// and checks the record against the service's promises. Its verification follows
-// the public formats and shares no code with the product's verifiers.
-//
-// Create a Checker, pass RecordOutcome to the load generator, run RunMonitors
-// beside the load, and call Finish once the load has ended.
 package history
 
 import (

@@ -12,26 +12,54 @@ import (
 // Check names one class of violation.
 type Check string
 
-// The checks. docs/design/history-checker.md gives the claim behind each.
+// The checks.
 const (
-	InvalidReceipt      Check = "invalid-receipt"
-	MismatchedReceipt   Check = "mismatched-receipt"
-	DuplicateID         Check = "duplicate-id"
-	RepeatedNoncePoint  Check = "repeated-nonce-point"
-	RepeatedCommitment  Check = "repeated-commitment"
-	ReusedNonce         Check = "reused-nonce"
-	UngatedShare        Check = "ungated-share"
-	ForkedLog           Check = "forked-log"
-	InvalidResponse     Check = "invalid-response"
-	RegressedLog        Check = "regressed-log"
+	// InvalidReceipt is a receipt, or a proof of a cancellation or key, that does not verify. It also
+	// covers an answer that is both a receipt and an error, or neither.
+	InvalidReceipt Check = "invalid-receipt"
+	// MismatchedReceipt is a receipt for another ID, key or message than the client sent.
+	MismatchedReceipt Check = "mismatched-receipt"
+	// DuplicateID is a request ID with two entries or two messages, in receipts, shares or the log.
+	// Under block version 5, all spellings of a UUID are one ID.
+	DuplicateID Check = "duplicate-id"
+	// RepeatedNoncePoint is one R in two different signatures, under any keys.
+	RepeatedNoncePoint Check = "repeated-nonce-point"
+	// RepeatedCommitment is a nonce commitment that any signer has announced before.
+	RepeatedCommitment Check = "repeated-commitment"
+	// ReusedNonce is a second share for one commitment, or a share on another connection than the one
+	// that announced the commitment.
+	ReusedNonce Check = "reused-nonce"
+	// UngatedShare is a share whose evidence should not have passed the signer's gate.
+	UngatedShare Check = "ungated-share"
+	// ForkedLog is a tree head with an honest cosignature that is no prefix of an honest party's final
+	// log.
+	ForkedLog Check = "forked-log"
+	// InvalidResponse is an honest party's invalid checkpoint or consistency proof, a response without
+	// Cache-Control, or a gap in a nonce pool.
+	InvalidResponse Check = "invalid-response"
+	// RegressedLog is a party's checkpoint that is smaller than one that it served before.
+	RegressedLog Check = "regressed-log"
+	// MisdatedCosignature is an honest party's cosignature of a smaller tree with a later timestamp.
 	MisdatedCosignature Check = "misdated-cosignature"
-	LostRequest         Check = "lost-request"
-	InvalidEntry        Check = "invalid-entry"
-	ReorderedRequest    Check = "reordered-request"
-	UnsentRequest       Check = "unsent-request"
-	FalseRefusal        Check = "false-refusal"
-	ExceededLimit       Check = "exceeded-limit"
-	SignedWithNoQuorum  Check = "signed-with-no-quorum"
+	// LostRequest is an acknowledged request or key that an honest party's final log lacks.
+	LostRequest Check = "lost-request"
+	// InvalidEntry is an entry that violates its format, the order of timestamps, or its key's
+	// activation, derivation or chain of previous_index.
+	InvalidEntry Check = "invalid-entry"
+	// ReorderedRequest is a request with a lower index than one that was acknowledged before it was
+	// first sent.
+	ReorderedRequest Check = "reordered-request"
+	// UnsentRequest is a logged request, cancellation or derived key that no client asked for.
+	UnsentRequest Check = "unsent-request"
+	// FalseRefusal is a refusal that the log or an earlier answer contradicts, such as a logged request
+	// whose calls were all refused.
+	FalseRefusal Check = "false-refusal"
+	// ExceededLimit is a log that exceeds Config.MaxKeys, or Config.Limits without the approvals that
+	// RecordApproval has recorded.
+	ExceededLimit Check = "exceeded-limit"
+	// SignedWithNoQuorum is a share or receipt for a request that was first sent without a quorum,
+	// before the quorum was back.
+	SignedWithNoQuorum Check = "signed-with-no-quorum"
 )
 
 // Counter names one kind of observation. Counts show which checks had input.

@@ -1,5 +1,5 @@
 // Package suite selects between the default tests, which fit a machine with two
-// cores, and the full suite. docs/design/testing.md lists the difference.
+// cores, and the full suite. docs/design/testing.md has the commands.
 package suite
 
 import (

@@ -1,8 +1,3 @@
-// Package scheduler is the core of the signing coordinator: it decides which
-// parties get which session, and when a session is hedged. It performs no I/O,
-// reads no clock, starts no goroutine and sees no cryptographic value.
-//
-// The host reports events, and calls Schedule after them and at its deadline.
 package scheduler
 
 import (

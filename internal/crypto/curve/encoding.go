@@ -1,10 +1,3 @@
-// Package curve holds the edwards25519 operations that signing and key
-// generation share: point validation, batched encoding, batched equation checks
-// and polynomials. docs/design/arithmetic.md describes its three backends.
-//
-// A point P travels as a witness: any curve point W with 8·W = P. The receiver
-// computes 8·W, which is in the prime-order subgroup whatever the sender chose.
-// That costs three doublings, where a subgroup check costs 252.
 package curve
 
 import (

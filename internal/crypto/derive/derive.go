@@ -3,7 +3,7 @@
 // The key with the ID id under the root Y is Y + t·G, where the tweak t is
 // SHA-512("custody/derived-key/v1" ‖ cluster ID ‖ Y ‖ length of id (1) ‖ id) modulo the group
 // order. Every input is public, so nothing here takes constant time.
-// docs/design/derived-keys.md has the security argument.
+// docs/design/keys.md has the security argument.
 package derive
 
 import (

@@ -1,11 +1,3 @@
-// Package dkg generates threshold keys without a trusted dealer: Pedersen's
-// protocol with proofs of possession (PedPoP), for many independent keys at
-// once, with the log as the broadcast channel. It has no I/O and no clock.
-//
-// A Registry, in the replicated state machine, orders messages, keeps deadlines
-// and compares digests. A Participant, in each signer, does all curve
-// arithmetic. An Auditor checks the outcome from public entries alone.
-// docs/design/key-generation.md describes the protocol and its formats.
 package dkg
 
 import (

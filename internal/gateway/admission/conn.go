@@ -1,17 +1,3 @@
-// Package admission queues and sheds the streams of an HTTP/2 connection before the HTTP/2
-// server reads them. Inside that server, a call that is refused or abandoned costs half as
-// much CPU time as one that is served, so callers that retry would keep it overloaded.
-//
-// A new stream waits, as bytes and without a goroutine, until one of three events:
-//
-//   - The Limiter permits it. The server reads it, and all its later frames.
-//   - The caller resets it. It is dropped.
-//   - It has waited for the Limiter's wait limit. It is dropped, and gets Options.Refusal at the age RefusalAge.
-//
-// Streams pass in order, so to the server a dropped stream is an ID that the caller has skipped.
-// The server remains responsible for validation, settings, flow control, timeouts and shutdown.
-//
-// An HTTP/1.1 call waits for the same permits in its handler, and new connections wait in the kernel.
 package admission
 
 import (

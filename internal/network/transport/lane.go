@@ -1,5 +1,3 @@
-// Package transport carries protobuf messages over mutually authenticated TLS
-// 1.3 connections with pinned Ed25519 keys.
 package transport
 
 import "time"

@@ -1,5 +1,3 @@
-// Package durable holds the file operations and checksums that all stored
-// formats share.
 package durable
 
 import (

@@ -1,5 +1,3 @@
-// Package checkpoint cosigns a replica's tree heads, collects the peers'
-// cosignatures into quorums, and keeps the latest published checkpoint.
 package checkpoint
 
 import (

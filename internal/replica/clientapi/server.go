@@ -1,5 +1,3 @@
-// Package clientapi serves a replica's client lane. It gets envelopes ordered,
-// reports their outcomes from finalized state, and passes signing jobs to the relay.
 package clientapi
 
 import (

@@ -3,7 +3,7 @@
 // A joiner is a party whose own index does not cover a prefix of the log. The matches of
 // an envelope are the entries whose index key is one of the envelope's lookup keys. Those in
 // a prefix never change, so three equal answers prove them: one is from a party that is
-// not faulty. See docs/design/resolution.md.
+// not faulty. See docs/design/storage.md.
 package matches
 
 import (

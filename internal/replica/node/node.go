@@ -1,6 +1,3 @@
-// Package node is the part of a replica that lives as long as its process: the
-// listeners, the metrics, the heartbeats and the data directory. It runs one
-// epoch after another on them.
 package node
 
 import (

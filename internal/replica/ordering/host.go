@@ -1,5 +1,3 @@
-// Package ordering hosts the consensus and mempool cores. One event loop owns
-// both. Verification, disk reads and fsyncs run on other goroutines.
 package ordering
 
 import (

@@ -1,8 +1,3 @@
-// Package relay is the part of a replica that joins coordinators to the party's
-// signers. It gives each coordinator connection one nonce pool at each signer,
-// passes jobs on as early as possible, adds the evidence that the gate needs, and
-// feeds ceremony entries to the signers. It sees no secret, and a signer trusts
-// nothing that it sends.
 package relay
 
 import (

@@ -1,7 +1,3 @@
-// Package resolver does the work that an envelope needs before it may be acknowledged or applied, if this
-// party's own disk does not suffice: it takes a joiner's answers, and fetches old entries. It also answers
-// the joiners. Whom to ask, and which answer counts, is decided in package mempool.
-// See docs/design/resolution.md.
 package resolver
 
 import (

@@ -1,6 +1,3 @@
-// Package state is the deterministic state machine that turns finalized blocks
-// into log entries. Its results depend on the blocks alone: not on a clock, on
-// when an envelope was prepared, or on whether it was restored from a snapshot.
 package state
 
 import (

@@ -1,7 +1,3 @@
-// Package storage keeps a replica's finalized blocks, its log with the salts and
-// attachments of the entries, the request ID index and snapshots. It verifies
-// them in the background and restores what is missing or damaged from peers.
-// docs/design/storage.md describes the files and their recovery.
 package storage
 
 import (

@@ -1,7 +1,3 @@
-// Package transfer moves stored data between parties: the headers and envelopes of
-// finalized blocks for a replica that is behind, snapshots, and the records that a
-// store lacks or finds damaged. All of them share one request scheduler, one server
-// and one budget. No peer is trusted. See docs/design/transfer.md.
 package transfer
 
 import (

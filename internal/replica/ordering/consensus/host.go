@@ -1,7 +1,3 @@
-// Package consensus implements Simplex with a stable, pipelined leader for seven
-// parties, and recovery from an old or empty disk, as a deterministic state
-// machine. It performs no I/O, reads no clock and starts no goroutine: the host
-// passes events to a Core and carries out its Output. See docs/design/consensus.md.
 package consensus
 
 import (

@@ -38,7 +38,7 @@ type durableRecovery struct {
 	evidenceFloor uint64
 }
 
-// recovery decides when a party may vote after a start. docs/design/consensus.md gives
+// recovery decides when a party may vote after a start. docs/design/recovery.md gives
 // the rule and the argument for its safety.
 type recovery struct {
 	durableRecovery

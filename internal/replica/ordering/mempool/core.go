@@ -1,16 +1,3 @@
-// Package mempool holds envelopes from their arrival until their block is
-// applied, as a deterministic state machine. It performs no I/O, reads no clock
-// and starts no goroutine: the host passes events to a Core and carries out its
-// Output. See docs/design/architecture.md.
-//
-// A replica accepts an envelope that its state admits, or that three parties
-// have acknowledged, since one of those is honest. It then writes the envelope
-// to the spool and acknowledges it to all. Five acknowledgements make it ready.
-// Three of those five are honest, so an envelope that is ready at one honest
-// replica is fetched, accepted and ready at all of them.
-//
-// resolution.go and provisional.go say what else the acknowledgement of a joiner,
-// and that of an envelope with old entries, wait for.
 package mempool
 
 import (

@@ -1,5 +1,3 @@
-// Package spool keeps accepted envelopes on disk until they are in the block
-// store or expired, so that a block stays available if all its voters lose power.
 package spool
 
 import (

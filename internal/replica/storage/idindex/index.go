@@ -1,7 +1,3 @@
-// Package idindex is a persistent multimap from uniformly distributed 48-bit
-// fingerprints to log indexes: a log-structured merge tree of fixed-width pairs,
-// with no deletion and no write-ahead log. It only nominates candidates, which
-// the caller confirms against the entries.
 package idindex
 
 import (
