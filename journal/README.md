@@ -114,6 +114,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Separating the installation of a version from its activation](activation.md)
 - [One guide for each role](role-guides.md)
 - [Rewriting the reference pages](reference-pages.md)
+- [Rewriting the design pages](design-pages.md)
 
 ## Tests and measurements
 

@@ -1,5 +1,15 @@
 // Package gateway serves the JSON API through which a payment backend uses the
 // SDK. It keeps no state, so several gateways can serve one submitter.
+//
+// A call passes these stages. Package admission gives it a permit while the gateway has CPU time.
+// The Handler authenticates its token, and decodes its body within a memory budget that all calls
+// share. For a private payout it builds the message with the blinding secret, so that the
+// instruction never reaches the SDK. If a payout needs approval, it asks the approval services.
+// Every route then reaches the SDK through a scopedSigner, which enforces the token's keys and
+// prefix.
+//
+// When memory or connections run out, the gateway ends the oldest stalled transfers, and never a
+// call that waits for the parties. docs/reference/gateway.md describes the API.
 package gateway
 
 import (

@@ -3,8 +3,9 @@
 //
 // A point P travels as a witness, which is any curve point W with 8·W = P. The receiver computes
 // 8·W, which is in the prime-order subgroup whatever the sender chose. That costs three doublings,
-// where a subgroup check costs 252. Every computed point must satisfy the curve equation before it
-// is encoded or compared, or the process stops.
+// where a subgroup check costs 252. A signer checks the group commitments on their witnesses, and
+// multiplies the whole equation by 8. Every computed point must satisfy the curve equation before
+// it is encoded or compared, or the process stops.
 //
 // Signatures from outside are verified one equation at a time, by comparing the encoding of R. The
 // verdict is therefore that of crypto/ed25519 for every input, including keys and values of R with

@@ -1,4 +1,10 @@
 // Package signing gets the rows of a payout file signed, and keeps their receipts in one file.
+//
+// SignFile validates the whole file before it sends anything. It then sends the rows in batches,
+// and repeats a call whose error is retryable, which is safe because a request ID signs at most one
+// message. The receipts go to a locked temporary file, which then replaces the output. That file
+// also gets the receipts of earlier runs, so a run can be repeated after any failure, and none
+// loses a receipt.
 package signing
 
 import (

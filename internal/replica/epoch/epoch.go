@@ -1,5 +1,9 @@
 // Package epoch joins consensus, the mempool, the chain, cosigning and signing
 // for one membership. An Epoch runs once, and owns no listener.
+//
+// Connections starts first, so that the handshakes overlap the replay of blocks. Once the Epoch
+// runs, each authorized connection goes to the component of its lane. docs/design/architecture.md
+// shows how data flows between the components.
 package epoch
 
 import (

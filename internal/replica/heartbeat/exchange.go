@@ -1,5 +1,10 @@
 // Package heartbeat exchanges each replica's health with its peers, so that each
 // can say whether the cluster can sign, and can detect that its own log has diverged.
+//
+// Each heartbeat names the sender's last block, and each peer answers in its next heartbeat with
+// its own tree head at that height. Three equal answers that differ from the replica's own yield
+// ErrDiverged. Heartbeats also state the block versions that a replica knows, which decides whether
+// an activation of new rules is admitted.
 package heartbeat
 
 import (

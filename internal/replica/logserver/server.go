@@ -1,5 +1,10 @@
 // Package logserver serves one party's public log API: C2SP tlog-tiles, proofs,
 // lookups and a status page. docs/reference/log-api.md is its reference.
+//
+// Anybody can send these requests, and they share the replica's machine with signing. So each class
+// of readers has a budget of CPU time, bandwidth, threads and memory, and a request beyond it is
+// refused. A request is charged an estimate of its cost, which does not grow when the machine is
+// busy. At the connection limit, a new connection displaces an idle or stalled one.
 package logserver
 
 import (

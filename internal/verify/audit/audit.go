@@ -1,5 +1,10 @@
 // Package audit downloads a custody log, whole or from a trusted checkpoint on, and checks
 // every rule that its public entries can show, in memory that does not grow with the log.
+//
+// A scanner reads entry bundles concurrently, and feeds them in order to a checker, which replays
+// governance and each key's chain. To find a repeated request ID, the audit spills a fingerprint of
+// each ID to files on disk, and compares those one bucket at a time. With a state directory, a
+// later run continues where the last one ended.
 package audit
 
 import (

@@ -1,6 +1,11 @@
 // Package logclient reads the public log API of all parties of a policy. It
 // trusts no party: everything that it returns is verified against a checkpoint,
 // and a request fails over from parties that are down, slow or dishonest.
+//
+// An inclusion proof shows that an entry exists, so one party suffices for it: the client asks one,
+// and asks the next when that fails or is late. No proof shows that a list is complete or that an
+// ID is absent. For those the client asks all parties, and requires three or five that agree, as
+// the comment of each such method states.
 package logclient
 
 import (

@@ -1,6 +1,15 @@
 // Package monitor follows a custody log through the public API of all parties.
 // It accepts only checkpoints that have a quorum and extend the last accepted
 // one, and turns every signed checkpoint of another history into Evidence.
+//
+// Each pass polls all parties, compares their checkpoints with the accepted one by consistency
+// proofs, and saves the result in the state directory. A signed checkpoint that cannot be compared
+// yet is kept as unconfirmed until it can.
+//
+// A monitor can also follow keys. It walks each key's chain of previous_index back to the head that
+// it knew, and compares the new entries with the merchant's files. That work runs in background
+// tasks, and writes have a timeout, so that neither a large file nor a blocked disk withholds the
+// report of a fork.
 package monitor
 
 import (

@@ -25,7 +25,8 @@
 // the finalization three, each plus the margin. The party suspects the leader if any step is late.
 // So delay, censorship, empty blocks and withheld envelopes are all one fault. It suspects at once
 // a leader that is disconnected, proposes an invalid block, or says that it does not vote while a
-// finalization is due.
+// finalization is due. After an outage, it suspects a leader that was silent for minAbsence as soon
+// as four peers vote again.
 //
 // A network delay is half the round trip to the fourth-fastest peer, which two faulty parties
 // cannot move outside the range of the honest peers. Each peer's round trip is the median of five
