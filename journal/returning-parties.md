@@ -28,7 +28,9 @@ because a client's jobs queue behind its envelopes. With the handshakes and the 
 | Clients send envelopes from the last range on. Only one short range is open. | 3.2 | 3.6, 3.7 |
 
 The earlier attempts had lengthened the deadlines after which a query duplicated a range. Those deadlines are deleted: the transfer service returns a range once four peers lack it, and only then is it fetched by digest.
-I had expected hedges to be the second cause, but the traces had one or none. So the hedging rules are unchanged.
+I had expected hedges to be the second cause, but the first traces had one or none. My own rule then added some: it replaced every empty response at once, also the late one of a peer whose request was already hedged.
+That cost up to 0.8 MB, and the test failed two of ten runs. Now only an empty response of the peer that was asked last is replaced at once.
+Starting the clients' envelopes only when the last ranges drain ended the catch-up 0.3 s sooner, but not the stall, so it was not kept.
 
 Earlier envelopes were worse because the link is full either way, and the first block can then no longer be ordered during their transfer. Envelopes from the last range on gain nothing on this link.
 On 100 Mbit/s, envelopes during the catch-up arrived about 130 ms sooner after a restart, where the link had been idle while the client's ping went back and forth.

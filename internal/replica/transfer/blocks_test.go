@@ -132,6 +132,19 @@ func TestRangeThatFourPeersLackDoesNotWaitForSilentOnes(t *testing.T) {
 	}
 }
 
+// The first peer has returned together with this party, and says late that it lacks the range.
+func TestLateEmptyResponseDoesNotRepeatAnOpenHedge(t *testing.T) {
+	const first, hedged protocol.PartyID = 1, 2
+	f := fetch{service: New(discardLogger, nil), lastAsked: hedged}
+	lacksRange := func(*wire.StoreResponse) (completeness, error) { return absent, nil }
+	for _, party := range []protocol.PartyID{first, hedged} {
+		f.acceptResponse(reply{party: party}, lacksRange)
+		if expected := party == hedged; f.isHedgeDue != expected {
+			t.Errorf("isHedgeDue is %t after the empty response of %s, expected %t", f.isHedgeDue, party, expected)
+		}
+	}
+}
+
 func TestResponseContinuesToTheNextCertificate(t *testing.T) {
 	chain := new(testChain).appendBlocks(identities.Genesis, "genuine", 3*headersPerResponse, 0, 3*headersPerResponse)
 	client := startClient(t, identities.Genesis, func(_ protocol.PartyID, conn *transport.Conn) { serveStore(conn, chain) })

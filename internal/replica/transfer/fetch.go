@@ -53,7 +53,11 @@ type fetch struct {
 	asked, waiting protocol.PartySet
 	// answered are the peers that have responded without success, and lacking those of them that sent no invalid data.
 	answered, lacking protocol.PartySet
-	lastSentAt        time.Time
+	// lastAsked got the last request, at lastSentAt. isHedgeDue is true once it has answered without success,
+	// since the other open requests were already too slow when it was asked.
+	lastAsked  protocol.PartyID
+	lastSentAt time.Time
+	isHedgeDue bool
 	// acceptsPending is true if a peer may answer the request from its archive.
 	acceptsPending bool
 	// polls is indexed by party. A peer whose response was pending stays in waiting, so it is hedged like a slow one.
@@ -101,8 +105,6 @@ func (s *Service) fetchVerified(ctx context.Context, request *wire.StoreRequest,
 				f.recordOvertakenPolls(received.party)
 				return nil
 			}
-			// The next peer replaces this one at once, also if this one was asked by a hedge.
-			peerCount = max(peerCount, f.waiting.Count()+1)
 		}
 	}
 }
@@ -120,6 +122,7 @@ func (f *fetch) acceptResponse(received reply, verify func(*wire.StoreResponse) 
 		return true
 	}
 	f.answered = f.answered.With(received.party)
+	f.isHedgeDue = f.isHedgeDue || received.party == f.lastAsked
 	if err == nil {
 		f.lacking = f.lacking.With(received.party)
 	}
@@ -144,7 +147,7 @@ func (f *fetch) sendDueRequests(peerCount int) (time.Duration, <-chan struct{}) 
 			return maxSilence, s.connected
 		}
 		next := &s.peers[party]
-		if f.waiting.Count() >= peerCount {
+		if f.waiting.Count() >= peerCount && !f.isHedgeDue {
 			remaining := f.getHedgeDelay(now, next)
 			if remaining > 0 {
 				// Responses to other requests change the estimates.
@@ -155,6 +158,7 @@ func (f *fetch) sendDueRequests(peerCount int) (time.Duration, <-chan struct{}) 
 		next.sendRequest(now, f.frame, f.replies)
 		f.asked, f.waiting = f.asked.With(party), f.waiting.With(party)
 		f.lastSentAt, f.polls[party].askedAt = now, now
+		f.lastAsked, f.isHedgeDue = party, false
 	}
 }
 
