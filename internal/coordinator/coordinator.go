@@ -1,10 +1,12 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,6 +26,8 @@ const (
 	// on its connection. A returning party so fills a deep pool in steps of one round
 	// trip, and its first results do not wait behind megabytes of commitments.
 	poolDepthStep = 1024
+	// minMaxTaskSize keeps the fixed cost of a session small, however scarce the nonces are.
+	minMaxTaskSize = 32
 	// demandPeriod exceeds the round trip of a refill.
 	demandPeriod = 250 * time.Millisecond
 )
@@ -139,10 +143,18 @@ func (c *Coordinator) GetPartyStatus(id protocol.PartyID) (slow bool, invalidSha
 
 // GetMaxTaskSize returns the largest NonceCount that all present pools serve. A pool that
 // opens later may serve only wire.BaseSigningItems, and then gets no session of a larger task.
+//
+// Beside hundreds of other coordinators it is the fair depth of the pools, if three parties announce one. Larger tasks
+// of that many would displace one another's reservations.
 func (c *Coordinator) GetMaxTaskSize() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.scheduler.LimitTaskSize(wire.MaxSigningItems)
+	var depths [protocol.PartyCount]int
+	for i := range depths {
+		depths[i] = cmp.Or(c.links[i].fairDepth, wire.MaxSigningItems)
+	}
+	slices.Sort(depths[:])
+	return c.scheduler.LimitTaskSize(max(depths[protocol.WeakQuorum-1], minMaxTaskSize))
 }
 
 // PrepareKey checks key ahead of its first signature.

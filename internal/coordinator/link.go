@@ -30,6 +30,8 @@ type link struct {
 	// poolDepth was requested on conn, and receivedCount commitments have arrived on it.
 	poolDepth, receivedCount int
 	invalidResultCount       uint64
+	// fairDepth is that of the latest commitments. It is 0 unless the party's nonces are scarce.
+	fairDepth int
 	// pausedUntil is the earliest time at which further commitments are validated.
 	pausedUntil time.Time
 	// shortageReportedAt is when poolDepth was last repeated.
@@ -214,6 +216,7 @@ func (l *link) extendQueue(received *wire.NonceCommitments, commitments []frost.
 	if len(commitments) > 0 {
 		queue.batches = append(queue.batches, commitments)
 	}
+	l.fairDepth = int(min(received.FairDepth, wire.MaxSigningItems))
 	l.receivedCount += len(commitments)
 	queue.commitmentCount += len(commitments)
 	queue.endSequence += uint64(len(commitments))

@@ -81,3 +81,18 @@ func TestTaskSizeFollowsTheSmallestAnnouncement(t *testing.T) {
 		}
 	}
 }
+
+func TestTaskSizeFollowsTheFairDepthOfThreeParties(t *testing.T) {
+	c := New(Config{})
+	for i, test := range []struct {
+		fairDepth           uint32
+		expectedMaxTaskSize int
+	}{{1, wire.MaxSigningItems}, {1, wire.MaxSigningItems}, {128, 128}, {1, minMaxTaskSize}} {
+		c.links[i] = link{queues: make(map[uint64]*commitmentQueue), poolDepth: wire.MaxPoolDepth}
+		commitments := &wire.NonceCommitments{PoolId: 1, MaxJobItems: wire.MaxSigningItems, FairDepth: test.fairDepth}
+		assert.RequireNoError(t, c.addCommitments(protocol.PartyID(i+1), commitments))
+		if size := c.GetMaxTaskSize(); size != test.expectedMaxTaskSize {
+			t.Errorf("task size is %d after party %d announced %+v", size, i+1, test)
+		}
+	}
+}

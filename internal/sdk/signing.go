@@ -82,7 +82,7 @@ func (s *submission) getMaxTaskSize(positions []uint32) int {
 	case s.kind == protocol.KindRequests && hasLargeJobs:
 		return s.epoch.coordinator.GetMaxTaskSize()
 	case s.kind == protocol.KindRequests:
-		return wire.BaseSigningItems
+		return min(wire.BaseSigningItems, s.epoch.coordinator.GetMaxTaskSize())
 	case hasLargeJobs:
 		maxMessageSize := 1
 		for _, position := range positions {

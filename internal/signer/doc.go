@@ -25,7 +25,8 @@
 // go first, then new jobs, and then refills.
 //
 // The nonceCapacity unused nonces are divided among the accounts, and then among their pools, by
-// max-min fairness. A coordinator that lacks the nonces for one job repeats its depth, and the last
+// max-min fairness. An account's pools are refilled in turn, and a pool's part is announced if it is below a full job.
+// A coordinator that lacks the nonces for one job repeats its depth, and the last
 // pools that did so may each hold a full job's nonces, up to maxReservedNonces in all. When memory
 // is short, the signer closes an idle pool that exceeds its part, and the relay opens a smaller
 // one.

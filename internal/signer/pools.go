@@ -42,6 +42,8 @@ type pool struct {
 	nonces  *nonce.Pool
 	// fairDepth is the pool's part of the budget. grantedDepth is more for a reserved pool, and at most requestedDepth.
 	requestedDepth, fairDepth, grantedDepth int
+	// maxFairDepth is the fairDepth that the pool would have at a larger requestedDepth.
+	maxFairDepth int
 	// reservedDepth covers the largest job of requestedDepth. It counts while the pool is in reservedPools.
 	reservedDepth int
 	// pendingCount is the number of nonces that running refills will add.
@@ -127,7 +129,7 @@ func (s *scheduler) grantDepths() {
 		}
 		poolShare := computeFairShare(poolDemands, accountShare)
 		for _, target := range owner.pools {
-			target.fairDepth = min(target.requestedDepth, poolShare)
+			target.maxFairDepth, target.fairDepth = poolShare, min(target.requestedDepth, poolShare)
 			target.grantedDepth = target.fairDepth
 		}
 	}
@@ -149,7 +151,7 @@ func computeFairShare(demands []int, capacity int) int {
 	return math.MaxInt
 }
 
-// selectRefill returns the smallest of the account's pools that are below their
+// selectRefill returns the least recently refilled of the account's pools that are below their
 // depth, and the number of nonces to add. It returns nil while the account holds
 // far more than it is granted, in pools whose depth was reduced.
 func (s *scheduler) selectRefill(owner *account) (selected *pool, nonceCount int) {
@@ -157,7 +159,7 @@ func (s *scheduler) selectRefill(owner *account) (selected *pool, nonceCount int
 	for _, candidate := range owner.pools {
 		size := candidate.nonces.CountUnused() + candidate.pendingCount
 		totalSize, totalDepth = totalSize+size, totalDepth+candidate.grantedDepth
-		if size < candidate.grantedDepth && (selected == nil || size < selectedSize) {
+		if size < candidate.grantedDepth && selected == nil {
 			selected, selectedSize = candidate, size
 		}
 	}
@@ -204,12 +206,18 @@ func (s *scheduler) refillPool(owner *account) (err error) {
 	if target == nil {
 		return nil // A running refill has just added its nonces.
 	}
+	// The pools take turns. Serving the smallest would starve one that saves up for a larger job than the others have.
+	owner.pools = append(slices.DeleteFunc(owner.pools, func(other *pool) bool { return other == target }), target)
+	var fairDepth uint32
+	if target.maxFairDepth < wire.MaxSigningItems {
+		fairDepth = uint32(target.maxFairDepth)
+	}
 	s.refillCount++
 	target.pendingCount += nonceCount
 	s.runUnlocked(owner, func() {
 		err = target.nonces.AddNonces(nonceCount, func(firstSequence uint64, commitments []byte) {
 			s.sendEvent(&wire.SignerEvent{Body: &wire.SignerEvent_Commitments{
-				Commitments: &wire.NonceCommitments{PoolId: target.id, FirstSequence: firstSequence, Commitments: commitments, MaxJobItems: wire.MaxSigningItems},
+				Commitments: &wire.NonceCommitments{PoolId: target.id, FirstSequence: firstSequence, Commitments: commitments, MaxJobItems: wire.MaxSigningItems, FairDepth: fairDepth},
 			}})
 		})
 	})

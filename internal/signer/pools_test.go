@@ -1,10 +1,12 @@
 package signer
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 
 	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/test/assert"
 )
 
 func TestRepeatedDepthUpdatesAtMostTwoPools(t *testing.T) {
@@ -36,6 +38,40 @@ func TestRepeatedDepthUpdatesAtMostTwoPools(t *testing.T) {
 			if open.grantedDepth != expected[open.id] {
 				t.Fatalf("after step %d pool %d had the depth %d, but a new division gives %d", step, open.id, expected[open.id], open.grantedDepth)
 			}
+		}
+	}
+}
+
+func TestPoolIsRefilledBesideOneThatIsAlwaysEmpty(t *testing.T) {
+	f := newFixture(t)
+	f.requestDepth(1, "backend", maxDepth)
+	f.requestDepth(2, "backend", maxDepth)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	var spentCount int
+	for range 2 * maxDepth / maxRefillSize {
+		assert.RequireValue(f.runNextTask())
+		if count := f.pools[1].nonces.CountUnused(); count > 0 {
+			assert.RequireValue(f.pools[1].nonces.TakeNonces(uint64(spentCount), count)).EraseNonces()
+			spentCount += count
+		}
+	}
+	if count := f.pools[2].nonces.CountUnused(); count != maxDepth || spentCount != maxDepth {
+		t.Errorf("one pool has %d nonces and the other has spent %d, expected %d each", count, spentCount, maxDepth)
+	}
+}
+
+func TestCommitmentsNameAFairDepthOnlyIfItLimitsAJob(t *testing.T) {
+	for poolCount, expected := range map[uint64]uint32{2: 0, 32: poolBudget / 32} {
+		f := newFixture(t)
+		var announced []uint32
+		f.sendEvent = func(event *wire.SignerEvent) { announced = append(announced, event.GetCommitments().GetFairDepth()) }
+		for id := range poolCount {
+			f.requestDepth(id, "backend", 256)
+		}
+		f.runTasks()
+		if distinct := slices.Compact(announced); !slices.Equal(distinct, []uint32{expected}) {
+			t.Errorf("%d pools were told %v, expected %d", poolCount, distinct, expected)
 		}
 	}
 }

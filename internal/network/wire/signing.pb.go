@@ -451,7 +451,10 @@ type NonceCommitments struct {
 	Commitments   []byte                 `protobuf:"bytes,3,opt,name=commitments,proto3" json:"commitments,omitempty"`
 	// The most positions in a job of this pool, if that is more than 256. An earlier
 	// signer omits it, and an earlier replica drops it.
-	MaxJobItems   uint32 `protobuf:"varint,4,opt,name=max_job_items,json=maxJobItems,proto3" json:"max_job_items,omitempty"`
+	MaxJobItems uint32 `protobuf:"varint,4,opt,name=max_job_items,json=maxJobItems,proto3" json:"max_job_items,omitempty"`
+	// The pool's part of the signer's nonces, if that is below max_job_items. A larger job
+	// has to wait for one of the few reservations.
+	FairDepth     uint32 `protobuf:"varint,5,opt,name=fair_depth,json=fairDepth,proto3" json:"fair_depth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -510,6 +513,13 @@ func (x *NonceCommitments) GetCommitments() []byte {
 func (x *NonceCommitments) GetMaxJobItems() uint32 {
 	if x != nil {
 		return x.MaxJobItems
+	}
+	return 0
+}
+
+func (x *NonceCommitments) GetFairDepth() uint32 {
+	if x != nil {
+		return x.FairDepth
 	}
 	return 0
 }
@@ -1524,12 +1534,14 @@ const file_signing_proto_rawDesc = "" +
 	"\x12previous_distances\x18\x02 \x03(\x04R\x11previousDistances\x12)\n" +
 	"\x10timestamp_deltas\x18\x03 \x03(\x12R\x0ftimestampDeltas\x12\x18\n" +
 	"\aentries\x18\x04 \x03(\fR\aentries\x12\x14\n" +
-	"\x05salts\x18\x05 \x01(\fR\x05salts\"\x98\x01\n" +
+	"\x05salts\x18\x05 \x01(\fR\x05salts\"\xb7\x01\n" +
 	"\x10NonceCommitments\x12\x17\n" +
 	"\apool_id\x18\x01 \x01(\x04R\x06poolId\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12 \n" +
 	"\vcommitments\x18\x03 \x01(\fR\vcommitments\x12\"\n" +
-	"\rmax_job_items\x18\x04 \x01(\rR\vmaxJobItems\"\xcf\x01\n" +
+	"\rmax_job_items\x18\x04 \x01(\rR\vmaxJobItems\x12\x1d\n" +
+	"\n" +
+	"fair_depth\x18\x05 \x01(\rR\tfairDepth\"\xcf\x01\n" +
 	"\vSignerHello\x129\n" +
 	"\apurpose\x18\x01 \x01(\x0e2\x1f.custody.v1.SignerHello.PurposeR\apurpose\x126\n" +
 	"\x17supported_rules_version\x18\x02 \x01(\rR\x15supportedRulesVersion\"M\n" +
