@@ -88,6 +88,57 @@ Five minutes on two cores are 600 CPU-seconds, and the cores are now 85% busy, s
 In `storage` that is opening and creating files above all, and no single test dominates. About 50 tests start a cluster for 5 CPU-seconds each. What remains is to let tests
 share a cluster, for which they need distinct keys, submitters and request IDs, or to leave most of them to the full suite.
 
+## A second attempt at five minutes
+
+**The goal is still missed.** No test or seed left the default suite. The machine's other 30 cores were saturated, with a load average of 60 to 90. Unchanged packages took up to
+twice their time alone, so a quiet machine should be faster; that was not measured. The first two rows ran at the same time on two pairs of cores. Each row is a single run.
+
+| `go test ./...` on two cores | Total | Until the first cluster test | CPU-seconds |
+|---|---|---|---|
+| d15ddeb, warm build cache | 8:18 | 3:40 | 815 |
+| 388ffe3, warm build cache | 6:18 | 2:54 | 621 |
+| 388ffe3, empty build cache, without the demo | 10:26 | | 1,125 |
+
+Two earlier states took 6:45 and 6:23. In the runs of 388ffe3 one test failed, for a broken link in the journal that is fixed.
+
+The profile of d15ddeb had 60 CPU-seconds of links, 290 of unit tests and 475 of cluster tests. A third was in the kernel. The largest single item was ext4, which searches for an inode
+that was not deleted recently whenever a test creates a file. The rest of a cluster's start is flat. It takes 2.9 CPU-seconds, of which nonces, TLS handshakes, key tables and the start of 15 processes
+have 0.3 to 0.5 each. An idle cluster takes 0.07 a second.
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| Temporary files in `/dev/shm`. `test/faults` and the full suite keep the disk. | `storage`; `idindex`, CPU-seconds | 60; 12 | 32; 5 |
+| | `test/e2e`, CPU-seconds. The first ran beside another package, and the second under `perf`. | 288 | 227 |
+| A test program is linked only if its build ID has changed. | `test/publiclog`, CPU-seconds | 9.5 | 5.4 |
+| Only one package at a time builds a program. | the whole suite with an empty cache | 11:20 | 10:26 |
+| Tests that wait for timeouts overlap. | `client`; `gateway`; `logclient`, seconds | 28; 16; 22 | 14; 7; 11 |
+| A command builds only its own parser. | `replica -h`; `bank accept -h`, ms | 17; 17 | 14; 12 |
+| Six procedures share a cluster. | not measured alone | 6 starts | 1 start |
+| The tests of `state` audit each entry once. | CPU-seconds | 17.8 | 16.2 |
+| A higher `GOGC` for the queue model | `sdk`, CPU-seconds | 12.8 | 8.1 |
+
+These gained nothing, or were not built:
+
+- Five slots instead of three left the cluster tests at 213 s, against 218 s before the shared cluster. The tests under load still ran last and alone.
+- Sixteen tests of `client` at once took 9 s, but a test of 0.8 s then took 2.8 s, beside another whose calls time out after 3 s. Five run at once.
+- Most other cluster tests reconcile the whole log, void a submitter or change the rules, so they cannot share a cluster.
+- The three tests under continuous load take 73 s, with the machine to themselves. Without them the suite would take about five minutes, and would run no real process under a lying party or a loaded crash. They stay.
+  Running them beside other clusters would make them time out by chance.
+
+## The search for failures by chance
+
+Starvation was the method, since a full run of `.ci/run` loads every core. Nothing in this table failed.
+
+| Run on two cores | Passes |
+|---|---|
+| The default unit tests, except those of `consensus`, `state`, `governance` and `crypto`, with `-p 14` and `GOMAXPROCS=8` | 5 |
+| All of `TestFaults`, `test/e2e`, `test/archive`, `test/languages` and `test/approvers`, the joiners' tests, and the newer tests of `test/membership` | 1 |
+| `TestWrongClocks` | 4 |
+| `TestReleaseGatewayKeepsFairShare`, whose smaller share was 0.48 to 0.50 against a limit of 0.33 | 3 |
+
+Reading found two causes. `Process.Pause` [did not wait for the stop](review-changed-tests.md). The tests of the void list gave each request 300 ms, and expected an error other than a timeout; they now give it 1.5 s.
+The wait that came closest to its timeout of 120 s was the first deletion of `TestOldDataInS3`, with about 55 s.
+
 ## Failures and their causes
 
 | Failure | Cause | Fix |
