@@ -65,6 +65,19 @@ before the parent's was durable, so after a crash a block could be notarized who
 
 The checker now examines each vote when it first leaves a host, also inside a certificate. Five planted bugs of this mechanism are found. On real hosts, a test cuts the power while the votes are durable and no spool has the envelope.
 
+## Hosts with steal time
+
+In [a rehearsal](target-rehearsal.md) on hosts with 5 to 35% steal time, the leader changed 22 times in 131 s without a failure. I asked whether the margin decays too fast. In the simulation each host lost such a share in pauses
+with a Pareto tail, from 4 ms to 1 s. The table has three seeds of 40 s each.
+
+| Least margin | Term changes | Worst-window p99, ms |
+|---|--:|--:|
+| 50 ms, as it is | 5 to 6 | 301 to 416 |
+| 350 ms | 1 to 3 | 448 to 460 |
+| 2 s | 0 | 610 to 1,017 |
+
+The leader's pause causes the spike, and its replacement ends it. So the margin is unchanged. The model has no queue for CPU time, and the rehearsal was not repeated with a higher margin.
+
 ## Tests that changed
 
 - `TestMarginDecaysAfterSlowDisks` examined a margin that disks no longer raise. Its limits now apply to starved hosts, and `TestLeaderTimeoutFallsAfterSlowDisks` requires the whole rise to be gone after 3 s.
