@@ -65,6 +65,26 @@ before the parent's was durable, so after a crash a block could be notarized who
 
 The checker now examines each vote when it first leaves a host, also inside a certificate. Five planted bugs of this mechanism are found. On real hosts, a test cuts the power while the votes are durable and no spool has the envelope.
 
+## Real processes
+
+`32d878c5` and `cb22ee8c` ran `BenchmarkFaults` alternately, with faults of 20 s, beside other clusters on one machine with 32 cores. Its host was busy: the processors waited for 8 to 20% of their CPU time in the old code's runs, and for 12, 47 and 37% in the new code's.
+
+| 2,000/s, every fsync 200 ms, five cores | Worst window, ms | p99 after the first 7 s, ms |
+|---|--:|--:|
+| before | 1,465; 1,480; 1,770 | 1,445; 1,438; 1,742 |
+| now | 1,237; 1,586; 1,300 | 1,198; 1,361; 1,192 |
+
+So the gain is one fsync and a quarter, as the simulation said. The other rows ran only with the new code, and had misses in the two busiest runs, without a term change.
+
+| Fault; cores | First run | Second | Third |
+|---|--:|--:|--:|
+| 12,000/s, every fsync 100 ms; 9 | 730 ms | 85,968 misses | 4,213 misses |
+| 12,000/s, two parties down and one disk 150 ms; 9 | 1,540 ms | 119,708 misses | 39,912 misses |
+| 2,000/s, every fsync 400 ms; 4 | 3,152 ms | 5,754 misses | 2,999 ms |
+| 2,000/s, hosts stop for up to 1 s; 5 | 1,828 misses | 3,121 ms | 2,609 ms |
+
+The simulation passed 6,000 schedules and 1,000 liveness schedules. The highest latency of those was 1.93 s, with seed 448. Its trace has no term change and no late block after the recovery, so the wait is in the signing.
+
 ## Hosts with steal time
 
 In [a rehearsal](target-rehearsal.md) on hosts with 5 to 35% steal time, the leader changed 22 times in 131 s without a failure. I asked whether the margin decays too fast. In the simulation each host lost such a share in pauses
