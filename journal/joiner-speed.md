@@ -27,8 +27,9 @@ I first let each open request reserve its time at the pacer. At the lowest rate,
 
 ## Entries from the peers
 
-The entries arrived at 56 MB/s, and I suspected the joiner. It used 1.8 cores. The limit was the servers: each answers one peer's requests in order, and the benchmark leaves only two honest ones.
+The entries arrived at 56 MB/s, and I suspected the joiner. It used 1.8 cores. The servers are the likelier limit: each answers one peer's requests in order, and the benchmark leaves only two honest ones.
 One server took 0.56 µs to read an entry, and as long to compress it. Compressing four pieces at a time lowered the second part to 0.31 µs on four busy cores.
+The next run at 10^8 was no faster, at 21 to 60 MB/s, but it had half the cores and shared its disk with another cluster. So the gain is unproven, and I have no run with six honest servers.
 
 ## The index
 
@@ -56,3 +57,21 @@ That is about 2 million entries a second on one core. Merging several partitions
 - **The removed tests of `store archive`.** [The review](review-archive.md#the-removed-tests-of-store-archive) has restored three. The three cases that remain without a test are of mechanisms that no longer exist.
 - **`TestOldDataInS3`** took 227 s on four busy cores. Building the history and seven uploads take 72 s of that, and `store check` and the audit 34 s, all bound by the processors. The rest is waiting:
   32 s for the lifetime of an envelope before a deletion, 18 s for a key's chain at 50 ms a read, 15 s with a paused bucket, and 43 s for the archivers' interval of 10 s and their backoffs. The test runs the production binary, so I left those.
+
+## The last runs with payouts
+
+Each is one run at 6,000 requests/s on 16 cores with AVX2. To save time, I ran the two smaller sizes beside the backfill of 10^8, on one disk. That was a mistake: I cannot separate its effect from that of the size.
+My timeout of 255 s then ended the largest run before it printed its latencies, so its times are from the replica's log.
+
+| Payouts in the log | 10^6 | 10^7 | 10^8 |
+|---|--:|--:|--:|
+| a killed replica counts again | 0.60 s | 0.96 s | 0.67 s |
+| p99 of seven parties, beside old IDs and monitors | 161 ms | 2,911 ms, and 273 of 1,200 old requests were not sent on time | 379 ms, alone, just after the log was written |
+| peak memory in that run | 264 MiB | 287 MiB | 277 MiB |
+| a party with an empty disk counts again | 1.6 s | 1.6 s | |
+| p99 while every receipt needs it; with 2% of old IDs | 159; 230 ms | 307; 379 ms | |
+| p99 of the same five parties once it is complete | 158 ms | 228 ms | |
+| it has its index; it has all blocks | 7.4 s; 9.6 s | 23 s; 34 s | 176 s; 234 s |
+
+I suspect the shared disk for the 2.9 s, but did not measure it. An earlier run at 10^7, beside the writing of the largest log, had a p99 of 654 ms while every receipt needed the joiner, and was complete after 50 s.
+So the backfill is not free: while it runs, the p99 is 50 to 110 ms above that of the complete party. About 30 ms of that are the joiner's questions.
