@@ -136,8 +136,15 @@ Starvation was the method, since a full run of `.ci/run` loads every core. Nothi
 | `TestWrongClocks` | 4 |
 | `TestReleaseGatewayKeepsFairShare`, whose smaller share was 0.48 to 0.50 against a limit of 0.33 | 3 |
 
-Reading found two causes. `Process.Pause` [did not wait for the stop](review-changed-tests.md). The tests of the void list gave each request 300 ms, and expected an error other than a timeout; they now give it 1.5 s.
+A sixth run of the unit tests, on four cores with `-p 28`, found [a bug in the transport](bugs/keepalive-resets-refused-connection.md). Reading found two more causes. `Process.Pause` [did not wait for the stop](review-changed-tests.md). The tests of the void list gave each request 300 ms, and expected an error other than a timeout; they now give it 1.5 s.
 The wait that came closest to its timeout of 120 s was the first deletion of `TestOldDataInS3`, with about 55 s.
+
+The two tests that need an idle machine have little margin. These are four runs each on the busy machine, so they show no more than that.
+
+| Stall, ms | Limit | Two cores | Four cores |
+|---|---|---|---|
+| `TestRestartedPairKeepsReturnBound` | 1,167 | 977, 1,565, 1,572, 1,798 | 880, 885, 893, 930 |
+| `TestPairThatReturnsOnLimitedLinksCatchesUpAtTheirSpeed` | 3,909 | 3,643, 3,785, 3,962, 5,848 | 3,569, 3,607, 3,635, 3,651 |
 
 ## Failures and their causes
 

@@ -79,6 +79,8 @@ type Conn struct {
 
 	reader      chunkReader // owned by the receiving goroutine
 	isReceiving atomic.Bool
+	// isRefused leaves the end of the connection to Refuse.
+	isRefused atomic.Bool
 	// idleTickCount is the number of keepalive intervals that the receiver has waited for.
 	idleTickCount atomic.Int64
 	lastReadAt    atomic.Int64 // nanoseconds after processStart
@@ -122,7 +124,12 @@ func (i *Identity) newConn(ctx context.Context, first *stripe) *Conn {
 	c.recordRead(0)
 	c.stripes = []*stripe{first}
 	context.AfterFunc(c.ctx, first.closeSocket)
-	go func() { c.cancel((&chunkWriter{conn: c}).writeFrames()) }()
+	go func() {
+		// A keepalive after a refusal fails, and Refuse must still wait for the dialer.
+		if err := (&chunkWriter{conn: c}).writeFrames(); !c.isRefused.Load() {
+			c.cancel(err)
+		}
+	}()
 	go c.monitorLiveness()
 	return c
 }

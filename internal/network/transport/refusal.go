@@ -48,6 +48,7 @@ func decodeRefusal(sequence uint32) *Refusal {
 func (c *Conn) Refuse(refusal *Refusal) {
 	defer c.Close()
 	defer time.AfterFunc(health.ResponseTimeout, c.Close).Stop()
+	c.isRefused.Store(true)
 	first := c.getStripes()[0]
 	c.handshakes.addConnection(first.socket)
 	defer c.handshakes.removeConnection(first.socket)

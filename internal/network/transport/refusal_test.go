@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -68,6 +69,22 @@ func TestRefusalReachesADialerThatKeepsSending(t *testing.T) {
 	_, err := conn.ReceiveFrame()
 	if refusal, _ := errors.AsType[*Refusal](err); refusal == nil || *refusal != (Refusal{CauseNoSocket, MaxRedialDelay}) {
 		t.Errorf("got the error %#v, expected cause %d and the delay %s", err, CauseNoSocket, MaxRedialDelay)
+	}
+}
+
+// A keepalive is due during the wait, and cannot be written after the refusal.
+func TestRefusedConnectionOutlastsAKeepalive(t *testing.T) {
+	t.Parallel()
+	durations := make(chan time.Duration, 1)
+	endpoint := startServer(t, func(conn *Conn) {
+		startTime := time.Now()
+		conn.Refuse(&Refusal{Cause: CauseNoSocket})
+		durations <- time.Since(startTime)
+	})
+	identity, _ := newTestIdentity(t, "client")
+	defer assert.RequireValue(identity.dialStripe(t.Context(), endpoint, LaneClient)).closeSocket()
+	if duration := <-durations; duration < health.ResponseTimeout {
+		t.Errorf("the listener closed the socket after %s, expected it to wait %s for the dialer", duration, health.ResponseTimeout)
 	}
 }
 
