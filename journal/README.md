@@ -135,6 +135,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Larger envelopes and jobs, and less wasted signing](client-batch-sizes.md)
 - [The applying stage, and the cost of a block](block-cost.md)
 - [The servers' CPU time for each payout](server-cpu-time.md)
+- [Goodput with AVX-512, and each cost beside its floor](goodput.md)
 - [The latency and cost of lookups](lookup-cost.md)
 - [The CPU time of retries and lookups](lookup-cpu-time.md)
 - [The time of every command and route](command-times.md)

@@ -66,5 +66,27 @@ The parties had more steal time in each run of `59490f2`, but its best run had t
 
 ## A second series
 
-The question is whether the cheaper arithmetic and the later credits bring the worst window under 1 s, with the cold start, for payouts and for private payouts.
+The question is whether the [cheaper arithmetic](goodput.md) and the later credits bring the worst window under 1 s, with the cold start, for payouts and for private payouts.
 The set-up is the one above, and the two kinds alternate.
+The build was `49729ebc`. The clients were submitters with a grant of the 2,000 keys and of a namespace. No machine was replaced, no run was left out, and none had a wrong answer.
+
+The first six runs all had misses. So six more alternated that build with `f9ef3dc3`, which has the same arithmetic but the earlier credits. Steal is the highest mean of a remaining party after the failure, and then that of a client.
+
+| Build | Payouts | Misses | Worst window, ms | The clients' p50, ms | Steal, % |
+|---|---|--:|--:|--:|---|
+| `49729ebc` | clear | 276,840 | | 823–994 | 26; 40 or more |
+| `49729ebc` | private | 318,760 | | 350–1,787 | 22; 45 |
+| `49729ebc` | clear | 1,122,460 | | 1,142–2,969 | 50; 45 |
+| `49729ebc` | private | 840,520 | | 1,165–2,661 | 45; 50 |
+| `49729ebc` | clear | 716,320 | | 1,004–1,098 | 45; 15 |
+| `49729ebc` | private | 32,460 | | 575–661 | 19; 27 |
+| `f9ef3dc3` | clear | 208,080 | | 790–856 | 31; 16 |
+| `49729ebc` | clear | 0 | 1,044 | 278–313 | 11; 18 |
+| `f9ef3dc3` | private | 0 | 1,165 | 367–394 | 16; 20 |
+| `49729ebc` | private | 0 | 2,096 | 343–453 | 10; 41 |
+| `f9ef3dc3` | clear | 145,120 | | 610–701 | 37; 18 |
+| `49729ebc` | clear | 181,720 | | 635–709 | 37; 31 |
+
+**The goal is missed.** With either build, each run in which a remaining party lost 19% or more of its CPU time had misses, and each other run had none. The first series had no miss at up to 31%, and
+these machines did not run its build, so **a regression since `59490f2` is not excluded**. In most runs the latency also rose during the last ten seconds, when the log had over two million payouts.
+One cause may be the request ID index, whose merges and filters [then cost almost twice as much](goodput.md#what-remains). I did not profile a party on these machines.

@@ -33,7 +33,7 @@ The gains are µs a signature over all processes, in three pairs. The total was 
 - **Sorted buckets.** Each addition had gathered and scattered one bucket for each lane, which with its digits and sign swaps cost more than its seven multiplications. Now a lane keeps one running sum and takes its terms in
   the order of their digits. That also halves the additions that combine the buckets, which makes 8-bit windows pay from 340 terms. In the saturated signers the check fell from 16.9 to 8.0 µs, with the larger jobs.
 - **Nonces.** A batch reads `crypto/rand` once, and each seed is the hash of its own 32 bytes of that read. The erasure tests now cover the hash lanes too. Welch's |t| was 2.1 and 2.3 with AVX-512, with a
-  control of 9.1. With AVX2 it was 2.4 and 1.8, but the control reached only 2.7 on the busy host, so **that run proves nothing** and should be repeated on an idle one.
+  control of 9.1. With AVX2 it was 2.4 and 1.8, but the control reached only 2.7 on the busy host, so **that run proves nothing** and was [repeated](goodput.md#secrets).
 
 ## Failures and wrong guesses
 
