@@ -13,7 +13,7 @@ The large log had 1,500 proposals, 300,000 to 490,000 derived keys and 0.7 to 1.
 | `propose`, `inspect`, a dry run, a monitor's first pass | 1.3–3.0 s | 0.05–0.15 s | They [replayed the proposals](readers-without-history.md). |
 | 1,500 lookups in TypeScript or Python, with 30 ms between the parties | 15 s | 2.4 and 2.8 s | Lookups and cancellations have no batch route, and a client made 16 calls at a time. It now makes 128 of those. A higher limit for all methods made signing four times slower, because the batches shrank. |
 | `keys list` for a namespace | 15 µs a key | 4 µs a key | Three copies of 70 bytes of JSON filled the parties' bandwidth. Long JSON is now compressed. |
-| scattered retries and lookups | 3 times a new payout | about the same | See [their CPU time](lookup-cpu-time.md). |
+| a batch of 15,000 scattered retries | 2.2 s, against 0.66 s for new payouts | not changed | See [their CPU time](lookup-cpu-time.md). |
 | a monitor's first pass for 2,000 keys with 600,000 of 1.1 million entries | 19 s | not changed | Each entry of a sparse chain needs about ten hashes, and a scan would take 6 s. Only a namespace chooses between the two, because single keys each have their own position. |
 | one call just after a batch that has saturated the cluster | 85 ms, against 10 ms | not changed | It was not examined. The parties' gap between envelopes is the likely cause. |
 

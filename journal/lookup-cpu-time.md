@@ -36,6 +36,17 @@ Recent IDs are among the last 4,096. Scattered ones are among 300,000, at 3,000/
 
 A lookup's p50 rose by about 10 ms on loopback, because its job is larger.
 
+A later build, with other changes to the signing path, had the same test on a quiet host. It includes new payouts at the lower rate, where the fixed costs weigh more.
+
+| | New payouts | Retries | Lookups |
+|---|---|---|---|
+| recent IDs, single calls at 12,000/s | 324, 310, 320 | 308, 302, 304 | 302, 275, 289 |
+| the same with 10% new payouts | | | 395, 342, 357 |
+| recent IDs, batches of 1,000 | 273, 267, 252 | 303, 270, 265 | no such call |
+| scattered IDs, single calls at 3,000/s | 654, 592, 604 | 749, 770, 735 | 927, 941, 961 |
+
+So single calls for recent IDs meet the goal. Batches miss it by 1 to 11%, and the mixed load of the last measurement by 10 to 22%.
+
 ## What remains
 
 A recent retry saves the hashing and storing of an entry. It pays about as much again: each replica reads a page of the index and the entry, and four build a proof of scattered entries. A cache of recent IDs would remove the page, at the cost of every new payout.
@@ -44,7 +55,7 @@ A recent retry saves the hashing and storing of an entry. It pays about as much 
 
 | Option | Why not |
 |---|---|
-| Store each message's bit offset in its leaf. | It would remove 47% of the replicas' time for a scattered lookup, and still leave twice that of a new payout. Every entry would take two more bytes for ever, and the log's canonical encoding would depend on the frame. Not built. |
+| Store each message's bit offset in its leaf. | It would remove 47% of the replicas' time for a scattered lookup, and still leave the cost of a scattered retry. Every entry would take two more bytes for ever, and the log's canonical encoding would depend on the frame. Not built. |
 | Keep restart points of envelopes in memory. | It helps only a log that is as small as the benchmark's. Not built. |
 | Keep the files of chunks open. | In a long log each read is in another file, and the archiver deletes files. Not built. |
 | Let the SDK cache receipts. | It would answer a benchmark's retries, but not those whose first answer was lost. Not built. |

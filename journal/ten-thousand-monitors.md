@@ -26,3 +26,13 @@ Each cluster was measured without the monitors and then with them, and the build
 | after | 226, 219, 215 | 281, 219, 230 | 24%, 0%, 7% | 87, 74, 79 | 0.5% |
 
 A pass's p50 fell from 101–111 ms to 67–71 ms.
+
+A later build, with other changes to the signing path, was measured in the same way on a quiet host. With 7,500 monitors every 7.5 s the parties get as many polls, and keep every connection.
+
+| Monitors | p99 without them, ms | With | Increase | Replicas' CPU time that they add, µs |
+|---|---|---|---|---|
+| 10,000 | 226, 210, 221 | 237, 219, 228 | 5%, 4%, 3% | 114, 83, 75 |
+| 7,500 | 221, 204, 215 | 242, 215, 237 | 9.5%, 5%, 10.2% | 66, 64, 78 |
+
+So the goal is met with 10,000 monitors, but without much margin. We had expected the second row to be better. In its two worse runs the p50 also rose by 20 ms, against at most 6 ms in the other four, and the cause was not examined.
+The limit of 16,384 connections itself is still unmeasured.
