@@ -12,7 +12,7 @@ A grant is the largest of three terms, at a party of any size.
 
 | Term | Value | Purpose |
 |---|---|---|
-| measured | throughput × (base latency + 370 ms) | It holds the queueing delay at that target. |
+| measured | throughput × (base latency + 400 ms) | It holds the queueing delay at that target. |
 | slow start, only without a queue | max(2 × throughput, 15,500/s) × base latency | It covers a throughput that has not been measured yet. |
 | floor | 2,400 credits for all clients | A delay that the load does not cause cannot shrink the window to nothing. |
 

@@ -9,7 +9,7 @@ import (
 
 const (
 	// sharedDelay of the party's throughput is divided fairly.
-	sharedDelay = 200 * time.Millisecond
+	sharedDelay = 230 * time.Millisecond
 	// Under overload the queueing delay settles at targetDelay.
 	targetDelay = ownDelay + sharedDelay
 	// minWindow is granted at any throughput, also before one is known. Seven parties that share one core need half a second for it.
