@@ -40,8 +40,63 @@ The figures of the queue model are exact. The real ones are the highest p99 of a
 - **A saturated client spent its grant on envelopes.** At 1% loss, 1,450 requests a second took 5,000 credits a second. It now holds an envelope back while those in flight take a fifth of the grant.
 - **A gap between two bursts of answers counted as growth** while a stall's backlog drained, so new calls overtook the oldest. That made several tests of the model chaotic. The threshold now grows with the backlog.
 - [Brief silences no longer count as a recovery](bugs/overload-taken-for-recovery.md).
+- A queue counts as overloaded only once it has also grown by a whole grant.
+
+## The sweep
+
+Each constant was multiplied by 0.7, 0.85, 1.15 and 1.3, and the table counts the assertions of `go test ./internal/sdk` that then fail. The earlier `initialCost` served as both `minWindow` and `initialRate`.
+
+| Constant | Earlier rule | This rule |
+|---|---|---|
+| `ownDelay` | 1, 2, 1, 2 | 1, 0, 0, 3 |
+| `sharedDelay` | 1, 1, 3, 2 | 4, 0, 1, 0 |
+| `minWindow` | 18, 7, 1, 3 | 2, 1, 0, 0 |
+| `initialRate` |  | 11, 2, 1, 2 |
+| `minStallTime` | 8, 1, 2, 2 | 3, 1, 2, 2 |
+| `toleratedCommitTime` | 0, 0, 0, 0 | 0, 0, 0, 0 |
+| `maxDeliveryGap` | 1, 0, 0, 0 | 1, 0, 0, 1 |
+| `minRoundDuration` | 3, 1, 0, 1 |  |
+
+So 12 of 28 variants pass, against 8 before. Only one variant causes a refusal that a test forbids: a floor of 1,680 under packet loss.
+
+**The rule is not robust in `initialRate` and `minStallTime`.** Their product is the work that enters before the first commit. One test needs about 10,000 credits of it for commits of 2 s, and another allows little more before an outage
+of 8 s. A party cannot tell the two apart, so those limits leave about 5% either way. Outside that range the two latencies grow gradually, by 0.25 to 0.75 s at 15%.
+
+## On one machine
+
+| Case | Earlier rule | This rule | `9c60989` |
+|---|---|---|---|
+| 1% loss, two wiped parties and gateway restarts on three cores: refused signing requests of about 50,000 | 3,624; 926; 2,800 | 51; 0 | 0 |
+| the same before the last change to the client | | 2; 2,750; 0 | |
+| one core with AVX-512: highest accepted p99, s | 1.2 to 1.65, once 7.3 | 1.4 to 1.8 | |
+| one core with scalar arithmetic | 2.5 to 3.2 | 1.7; 1.7; 1.9; **2.4** | |
+| links of 10 Mbit/s | 1.0 to 1.2 | 1.5 to 1.7 | |
+| the first second of 30,000/s on 100 Mbit/s: p99, ms | 292; 364 | 298; 339 | |
+
+The rows for AVX-512 and 10 Mbit/s are of the last variants before the commit. So an overload of a small cluster is slower than before, in return for the tolerance. A third pair of cold starts had misses with both rules, while its host withheld much CPU time.
 
 ## On separate machines
 
 **The question.** Do 400 clients reach 100,000 payouts/s from an idle cluster without a refusal, also with two faulty parties, and do 120 and 400 clients stay under 1 s at 12,000/s?
 One machine cannot answer it: on 32 shared cores, 400 clients saturate the host with either build. Seven parties and six client machines of eight cores are enough.
+
+The set-up was that of the [target's rehearsal](target-rehearsal.md), with four machines for the SDK clients, 16 submitters and no monitors. **Two or three of the parties' hosts withheld 40 to 65% of their CPU time in most runs**, and which ones changed. No answer was wrong.
+
+| Load | Parties | Misses | The worst client's worst window, ms | The servers' µs a signature |
+|---|---|--:|---|---|
+| 12,000/s, 1 client | 7 | 0 | 244 | 459 |
+| 12,000/s, 128 clients | 7 | 0 | 654; 667; 716 | 1,018 to 1,035 |
+| 12,000/s, 400 clients | 7 | 0 | 709; 806; 900 | 1,315 to 1,394 |
+| 100,000/s from idle, 400 clients and 4 gateways, first 45 s | 7, two of them on starved hosts | **33,745**, of which 31,445 at the gateways in the first 15 s | over 2,000 | |
+| the same after one healthy party was killed | 6 | **about 50%** | | |
+| the same for 25 s | 7, three on starved hosts | **259,145** | | |
+| the same for 30 s | 5, with 1 to 23% withheld | **7,760** of 3 million | 1,823 and more | 204 |
+
+**The target is missed.** The heavy refusals came whenever the quorum needed a starved host, and the commit then took 1 to 2 s. With five adequate hosts, 63 to 84% busy, 0.26% were refused.
+A busy client that starts beside 400 others gets a small share and is told that it is saturated, so its grant grows slowly. That is the likely cause of the gateways' first refusals, and is not fixed.
+128 clients cost 2.2 times the CPU time of one, above the goal of two.
+
+I also tried to raise the threshold of saturation by half of the envelope gap. Its two runs refused 23 and 39% with five parties, whose hosts then withheld up to 31 and 43%. That shows no gain, so it was dropped.
+With that variant and one of five hosts at 60%, 400 clients at 12,000/s had 1,237 to 1,494 ms.
+
+Three cold starts of 30,000/s on 100 Mbit/s had a first second of 767, 831 and 1,465 ms, and their later seconds were as slow. So these machines could not confirm that fix, and the release was not run on them.

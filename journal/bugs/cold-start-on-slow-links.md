@@ -28,6 +28,8 @@ so they need runs on real processes that share one core. The next step is to rec
 
 **Fix.** The [window's new rule](../credit-rule.md) never divides the first grant, and late pings alone are no saturation. They only end slow start, after which the window still triples in each round.
 
+The model's first second now stays under 350 ms at link delays of 50 and 150 ms. On one machine it took 298 and 339 ms, but the earlier code was as quick there. The only runs on separate machines had starved hosts, and confirm nothing.
+
 **Cost.** An overload of a very slow link has a higher latency, which that page measures.
 
 **Test.** `TestColdStartWithDelayedPingsKeepsLatency`.

@@ -23,4 +23,21 @@ At 12,000/s those cores were overloaded from the first second, with 414,235 miss
 On separate machines, [three short runs](../fast-network.md#the-reference-network) with changing pairs had no miss, and worst windows of 1.1 to 2.0 s.
 The bug stays open until a whole evening has been repeated on separate machines.
 
+**Third attempt.** A gateway on one core was paused and resumed for 7 s, under single calls. These are single runs.
+
+| Calls a second, and its CPU use without pauses | Paused and running, ms | Misses | p99 of the answered calls, ms |
+|---|---|--:|--:|
+| 2,500; 39% | 50 and 50 | 0 | 278 |
+| 2,500; 39% | 75 and 25 | 0 | 552 |
+| 5,000; 60% | 50 and 50 | 0 | 406 |
+| 5,000; 52% | 75 and 25 | 7,391 | 8,357 |
+| 5,000; 61% | 400 and 400 | 1,286 | 7,270 |
+| 7,000; 70% | 50 and 50 | 11,367 | 3,121 |
+
+In the last two the generator also sent over a second late. So a gateway that was under 40% busy lost nothing. One that lacks CPU time for seconds answers far too late, probably because it takes its own slowness for a stall and lets calls wait.
+
+With the generator on another core, a gateway that shared one core with the cluster answered batches with a p99 of 1.4 to 1.9 s. The 4.3 s needed the generator on that core too, and such runs still took 3.2 to 7.8 s.
+The permits for batches do cost throughput: 25,000 to 35,000 receipts in 8 s, against 37,000 to 45,000 without them. But the p99 was then 2.2 to 2.9 s. Counting batches of up to 1 s as quick gave 40,000 and 61,000 at 2.3 and 1.9 s.
+A limit of 0.75 s, and yielding before the run queue is sampled, gained nothing. I kept the permits as they are.
+
 **Tests.** `TestEvening` checks the history. `TestSingleCallsUnderFaultsKeepPromisedLatency` is an expected failure that depends on timing. At its 1,000 calls a second, the bug shows only on a slow host: two cores gave 2,014 ms.

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// journal/credit-rule.md has the range of each constant in which the queue model's tests pass.
+// journal/credit-rule.md shows how the queue model responds to a change of each constant.
 const (
 	// ownDelay is the queueing delay that each client is granted for its own throughput.
 	ownDelay = 170 * time.Millisecond
