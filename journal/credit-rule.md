@@ -75,6 +75,9 @@ of 8 s. A party cannot tell the two apart, so those limits leave about 5% either
 
 The rows for AVX-512 and 10 Mbit/s are of the last variants before the commit. So an overload of a small cluster is slower than before, in return for the tolerance. A third pair of cold starts had misses with both rules, while its host withheld much CPU time.
 
+On 32 shared cores whose host withheld 4 to 18% of the CPU time, the first commit of this rule alternated three times with the earlier one, at 12,000/s. 120 clients had worst windows of 457 and 709 ms and once 17,698 misses, against 453 to 1,465 ms.
+They cost the servers 852 to 882 µs a signature, against 693 to 796. 400 clients had 58, 22,987 and 68,095 misses, against 0, 14,498 and 20,388. This rule had the worse host in each pair, but the shorter gap does cost CPU time.
+
 ## On separate machines
 
 **The question.** Do 400 clients reach 100,000 payouts/s from an idle cluster without a refusal, also with two faulty parties, and do 120 and 400 clients stay under 1 s at 12,000/s?
