@@ -172,3 +172,9 @@ loop spends its time on Nullify votes. A plain build started in 40 s at the lowe
 - Sharing all of a fake party's nonces behind one mutex made small tests wait for the largest, and time out under the race detector.
 - `test/largelog` needs its 200,000 requests and 150,000 blocks: an ID run holds 131,072 pairs, and archiving needs two times 65,536 blocks.
 - In `TestReplaceEveryPartyUnderLoad` (241 s), each new party replays all blocks of the load so far. A lower rate would be a weaker test.
+
+## Limits of wall-clock time are benchmarks
+
+The two tests of returning parties were expected failures that depend on timing, so their limits never decided a CI run. Once their bugs were fixed, we first ran them alone at the end of `.ci/run`.
+Both passed 14 of 14 runs on four cores of a busy host, and failed most runs on two. The slow link's margin is 3 to 9%, and we have seen hosts withhold up to half of their CPU time.
+So each is now a benchmark with the same scenario and limit, like every other limit of latency. The full suite still runs both scenarios and checks their histories, and deterministic tests cover the mechanisms.

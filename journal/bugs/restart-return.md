@@ -28,5 +28,5 @@ The 6.0 s for other messages are their bytes: 230 for each at 12,000/s take 3.3 
 **Fix.** The wait for absent peers overlaps the replay, the headers are fetched before the reports, and a leader that stopped during the outage is replaced as soon as that ends.
 [Nine restarts](../returning-parties.md) on separate machines took 0.67 to 0.88 s, where the old build took 0.75 to 1.36 s. Seven parties that share two busy cores can still exceed the bound.
 
-**Test.** `TestRestartedPairKeepsReturnBound` has the same limit as before, and needs an idle machine. It passed ten runs of ten on four cores of a busy host, with 0.69 to 1.02 s.
+**Test.** `BenchmarkRestartedPairKeepsReturnBound` has the same limit as before, and needs an idle machine. It passed ten runs of ten on four cores of a busy host, with 0.69 to 1.02 s.
 `TestWaitForAbsentPeersOverlapsTheReplay` and `TestLeaderThatStoppedInAnOutageIsReplacedAtItsEnd` check the rules in virtual time.

@@ -23,6 +23,6 @@ None reached the limit, and each would delay the replacement of a failed peer on
 **Fix.** No envelope has two open requests. A range is fetched by digest only after the transfer service has returned it, a reconnection repeats no query, and pending envelopes are left to the clients that resend them.
 A party now fetches 3.2 MB, and signing resumes after [about 3.6 s](../returning-parties.md). The cost is that an envelope which no client resends is fetched up to two grace periods later.
 
-**Test.** `TestPairThatReturnsOnLimitedLinksCatchesUpAtTheirSpeed` has the same limit as before, which is about 0.5 s above what the link allows. It passed ten runs of ten on four cores of a busy host, with 3.55 to 3.79 s. With three such tests on those cores at once, most runs fail.
+**Test.** `BenchmarkPairThatReturnsOnLimitedLinksCatchesUpAtTheirSpeed` has the same limit as before, which is about 0.5 s above what the link allows. It passed ten runs of ten on four cores of a busy host, with 3.55 to 3.79 s. With three such tests on those cores at once, most runs fail.
 `TestRangeIsFetchedByDigestOnlyAfterItsReturn`, `TestRangeOmitsQueriedEnvelopes` and
 `TestResentEnvelopesAreNotFetched` count the requests in virtual time.

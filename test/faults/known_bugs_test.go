@@ -14,9 +14,11 @@ import (
 const knownBugRate = 1000
 
 // measureScenario runs a scenario at rate requests a second. The history must be correct in any case.
-func measureScenario(t *testing.T, measured scenario, rate float64) *result {
+func measureScenario(t testing.TB, measured scenario, rate float64) *result {
 	suite.RequireFull(t)
-	cluster.RunInParallelUnderLoad(t)
+	if test, isTest := t.(*testing.T); isTest {
+		cluster.RunInParallelUnderLoad(test)
+	}
 	measuredProfile, result := testProfile, newResult()
 	measuredProfile.rate, measuredProfile.roundTrip, measuredProfile.sendsPayouts = rate, 30*time.Millisecond, !measured.limitsBandwidth
 	r := startRun(t, measured, measuredProfile)

@@ -28,19 +28,6 @@ func RequireFull(t testing.TB) {
 	}
 }
 
-// TimedVariable is the environment variable that selects the tests of RequireIdleHost.
-const TimedVariable = "CUSTODY_TIMED_TESTS"
-
-// RequireIdleHost skips a test that asserts wall-clock time on real processes, unless
-// TimedVariable is 1. Call it in the test function itself: .ci/run finds those functions
-// by this call, and runs them one at a time after all other tests.
-func RequireIdleHost(t testing.TB) {
-	t.Helper()
-	if os.Getenv(TimedVariable) != "1" {
-		t.Skipf("asserts wall-clock time: set %s=1, and run it alone on an idle machine", TimedVariable)
-	}
-}
-
 // SelectCount returns the number of seeds or cases that a test checks.
 func SelectCount(defaultCount, fullCount uint64) uint64 {
 	if IsFull() {
