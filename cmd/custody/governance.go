@@ -101,10 +101,10 @@ func (c *inspectCommand) Run(ctx context.Context) error {
 	}
 	fmt.Print(proposal.Describe(membership))
 	// Either the public log or the replicas suffice to count the approvals.
-	ledger, ledgerErr := c.fetchPreviewLedger(ctx, proposal)
+	state, stateErr := c.fetchPreviewState(ctx, proposal)
 	latest := membership
-	if ledger != nil {
-		if logged := ledger.GetMembership(); logged.ClusterID() == latest.ClusterID() && logged.Epoch > latest.Epoch {
+	if state != nil {
+		if logged := state.GetMembership(); logged.ClusterID() == latest.ClusterID() && logged.Epoch > latest.Epoch {
 			latest = logged
 		}
 	}
@@ -121,10 +121,10 @@ func (c *inspectCommand) Run(ctx context.Context) error {
 		fmt.Printf("\nValid approvals: %d of the %d required (%s)\n", approvers.Count(), proposal.GetQuorum(), approvers)
 	}
 	printReadiness(ctx, latest, proposal)
-	if ledgerErr != nil {
-		return ledgerErr
+	if stateErr != nil {
+		return stateErr
 	}
-	preview, err := previewProposal(ctx, ledger, proposal, latest)
+	preview, err := previewProposal(ctx, state, proposal, latest)
 	if err == nil {
 		fmt.Printf("\n%s\n", preview)
 	}

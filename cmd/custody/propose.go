@@ -59,9 +59,9 @@ func (c *proposeCommand) writeProposalFor(ctx context.Context, membership *proto
 	if !slices.ContainsFunc(operations, func(o governance.Operation) bool { return o.Kind.CanLiftRestriction() }) {
 		return c.writeFile(ctx, membership, operations)
 	}
-	ledger, err := c.fetchLedger(ctx, membership)
+	state, err := c.fetchState(ctx, membership)
 	if err == nil {
-		return c.writeWithPrecondition(ctx, membership, ledger, operations)
+		return c.writeWithPrecondition(ctx, membership, state, operations)
 	}
 	if c.Policy != "" || ctx.Err() != nil || operations[0].Kind.AlwaysLiftsRestriction() {
 		return fmt.Errorf("%s needs the current restrictions from the public log: %w", operations[0].Kind, err)
@@ -70,20 +70,20 @@ func (c *proposeCommand) writeProposalFor(ctx context.Context, membership *proto
 	return c.writeFile(ctx, membership, operations)
 }
 
-// fetchLedger reads the log of --policy or, without that option, of membership.
-func (c *proposeCommand) fetchLedger(ctx context.Context, membership *protocol.Membership) (*governance.Ledger, error) {
+// fetchState reads the log of --policy or, without that option, of membership.
+func (c *proposeCommand) fetchState(ctx context.Context, membership *protocol.Membership) (*governance.State, error) {
 	if c.Policy == "" {
-		return submit.FetchLedger(ctx, membership)
+		return submit.FetchGovernanceState(ctx, membership)
 	}
-	public, err := fetchPublicLedger(ctx, c.Policy)
+	public, err := fetchPublicState(ctx, c.Policy)
 	if err != nil {
 		return nil, err
 	}
-	return public.Ledger, nil
+	return public.State, nil
 }
 
-func (c *proposeCommand) writeWithPrecondition(ctx context.Context, membership *protocol.Membership, ledger *governance.Ledger, operations []governance.Operation) error {
-	operations, err := ledger.AddPrecondition(operations)
+func (c *proposeCommand) writeWithPrecondition(ctx context.Context, membership *protocol.Membership, state *governance.State, operations []governance.Operation) error {
+	operations, err := state.AddPrecondition(operations)
 	if err != nil {
 		return err
 	}
@@ -96,11 +96,11 @@ func (c *proposeCommand) writeFile(ctx context.Context, membership *protocol.Mem
 	if err != nil {
 		return err
 	}
-	ledger, err := c.fetchPreviewLedger(ctx, proposal)
+	state, err := c.fetchPreviewState(ctx, proposal)
 	if err != nil {
 		return err
 	}
-	preview, err := previewProposal(ctx, ledger, proposal, nil)
+	preview, err := previewProposal(ctx, state, proposal, nil)
 	if err != nil {
 		return err
 	}
@@ -247,11 +247,11 @@ func (c *replaceSubmitterCommand) Run(ctx context.Context, propose *proposeComma
 	if err != nil {
 		return err
 	}
-	ledger, err := fetchPublicLedger(ctx, propose.Policy)
+	state, err := fetchPublicState(ctx, propose.Policy)
 	if err != nil {
 		return err
 	}
-	operations, err := ledger.BuildReplacement(c.Old, c.Submitter, publicKey)
+	operations, err := state.BuildReplacement(c.Old, c.Submitter, publicKey)
 	if err != nil {
 		return err
 	}
@@ -259,7 +259,7 @@ func (c *replaceSubmitterCommand) Run(ctx context.Context, propose *proposeComma
 	if err != nil {
 		return err
 	}
-	return propose.writeWithPrecondition(ctx, membership, ledger.Ledger, operations)
+	return propose.writeWithPrecondition(ctx, membership, state.State, operations)
 }
 
 type withdrawKeysCommand grantKeysCommand

@@ -74,7 +74,7 @@ func (c *signCommand) Run(ctx context.Context) error {
 		return err
 	}
 	readOptions.ExpectedCount, readOptions.ExpectedTotals = c.ExpectCount, c.ExpectTotal
-	if err := c.addLedgerChecks(ctx, &readOptions); err != nil {
+	if err := c.addGovernanceChecks(ctx, &readOptions); err != nil {
 		return err
 	}
 	if c.DryRun {
@@ -129,8 +129,8 @@ func (c *signCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-// addLedgerChecks makes a run that signs nothing check its payouts against the public log, if it has a policy.
-func (c *signCommand) addLedgerChecks(ctx context.Context, options *payoutfile.ReadOptions) error {
+// addGovernanceChecks makes a run that signs nothing check its payouts against the public log, if it has a policy.
+func (c *signCommand) addGovernanceChecks(ctx context.Context, options *payoutfile.ReadOptions) error {
 	isRequest := c.RequestApproval != ""
 	switch {
 	case c.DryRun && (isRequest || len(c.Approval) > 0):

@@ -151,7 +151,7 @@ func (c *storeFreeSpaceCommand) Run(ctx context.Context, logger *slog.Logger) er
 		return fmt.Errorf("%s has no archive.local_retention, so no block has expired", c.Config)
 	}
 	options.Logger = logger
-	options.IsForeignState = func(snapshot []byte) bool { return state.IsForeignSnapshot(configuration.Membership, snapshot) }
+	options.HasClusterMismatch = func(snapshot []byte) bool { return state.HasClusterMismatch(configuration.Membership, snapshot) }
 	count, err := storage.FreeSpace(ctx, storage.GetDirectory(configuration.DataDirectory), options)
 	if err != nil {
 		return err

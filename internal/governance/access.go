@@ -30,11 +30,11 @@ type GrantedSubmitter struct {
 }
 
 // DescribeKeyAccess returns the KeyAccess of an active key.
-func (l *Ledger) DescribeKeyAccess(number keytable.Number) KeyAccess {
-	isFrozen, rules := l.mergeStatuses(l.locateKey(number))
+func (s *State) DescribeKeyAccess(number keytable.Number) KeyAccess {
+	isFrozen, rules := s.mergeStatuses(s.locateKey(number))
 	access := KeyAccess{Frozen: isFrozen, Limits: rules.limits.listBounds(), Approvers: rules.approvers.describeBounds(), Submitters: []GrantedSubmitter{}}
-	for id, submitter := range l.submitters {
-		if l.isGranted(submitter, number) {
+	for id, submitter := range s.submitters {
+		if s.isGranted(submitter, number) {
 			access.Submitters = append(access.Submitters, GrantedSubmitter{
 				ID: id, Revoked: submitter.Revoked, Prefix: submitter.prefix, Limits: submitter.limits.listBounds(), Approvers: submitter.approvers.describeBounds(),
 				CanPay: !isFrozen && !submitter.Revoked && permitCommonPayout(rules, submitter.spendingRules),

@@ -21,23 +21,23 @@ func TestKeyAccessAgreesWithTheVerdictOnTheSmallestPayout(t *testing.T) {
 		RevokeSubmitter("s"),
 	}
 	for selection := range 1 << len(restrictions) {
-		ledger := NewLedger(cluster.Genesis)
-		applyAt(t, ledger, startTime, setUp...)
-		number := assert.RequireValue(ledger.ActivateKey("a", [32]byte{}, 0))
+		state := NewState(cluster.Genesis)
+		applyAt(t, state, startTime, setUp...)
+		number := assert.RequireValue(state.ActivateKey("a", [32]byte{}, 0))
 		for index, restriction := range restrictions {
 			if selection&(1<<index) != 0 {
 				now := startTime.Add(time.Duration(index+1) * time.Second)
 				proposal := proposeAt(now, restriction)
 				approved := assert.RequireValue(VerifyApprovals(cluster.Genesis, proposal.Bytes, collectApprovals(proposal, protocol.Quorum)))
-				assert.RequireNoError(t, ledger.Apply(uint64(now.UnixMilli()), approved))
+				assert.RequireNoError(t, state.Apply(uint64(now.UnixMilli()), approved))
 			}
 		}
-		access, submitter := ledger.DescribeKeyAccess(number), ledger.GetSubmitter("s")
-		refusal := ledger.AuthorizeEntry(receipt.TypeRequest, submitter, number, []byte("id"))
+		access, submitter := state.DescribeKeyAccess(number), state.GetSubmitter("s")
+		refusal := state.AuthorizeEntry(receipt.TypeRequest, submitter, number, []byte("id"))
 		expected := false
 		for _, code := range []string{"EUR", "USD", "GBP"} {
 			amount := receipt.Amount{Currency: receipt.Currency([]byte(code)), MinorUnits: 1}
-			expected = expected || refusal == nil && ledger.ChargeAmount(startTimeMS, submitter, number, amount, RequestApprovals{}) == nil
+			expected = expected || refusal == nil && state.ChargeAmount(startTimeMS, submitter, number, amount, RequestApprovals{}) == nil
 		}
 		if canPay := len(access.Submitters) == 1 && access.Submitters[0].CanPay; canPay != expected {
 			t.Errorf("restrictions %08b give %+v, expected CanPay to be %t", selection, access, expected)
@@ -46,12 +46,12 @@ func TestKeyAccessAgreesWithTheVerdictOnTheSmallestPayout(t *testing.T) {
 }
 
 func TestListingSeparatesFrozenKeys(t *testing.T) {
-	ledger := NewLedger(cluster.Genesis)
-	applyAt(t, ledger, startTime, setUp...)
-	applyAt(t, ledger, startTime, FreezeKeys([]string{"a"}))
+	state := NewState(cluster.Genesis)
+	applyAt(t, state, startTime, setUp...)
+	applyAt(t, state, startTime, FreezeKeys([]string{"a"}))
 	const expected = "Frozen keys, which sign no new request\n   keys        a\n\n" +
 		"Keys with no spending limits, which only their submitters' limits restrict\n   keys        b\n"
-	if text := ledger.BuildListing().String(); !strings.HasSuffix(text, expected) {
+	if text := state.BuildListing().String(); !strings.HasSuffix(text, expected) {
 		t.Errorf("listing is %q, expected it to end with %q", text, expected)
 	}
 }

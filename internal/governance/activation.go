@@ -69,8 +69,8 @@ func (p *Proposal) CheckActivation(notAfterMS uint64) error {
 }
 
 // CheckInactive returns ErrRulesActive if proposal activates rules that have started already.
-func (l *Ledger) CheckInactive(proposal *Proposal) error {
-	if proposal.ActivatedVersion != 0 && proposal.ActivatedVersion <= l.rulesVersion {
+func (s *State) CheckInactive(proposal *Proposal) error {
+	if proposal.ActivatedVersion != 0 && proposal.ActivatedVersion <= s.rulesVersion {
 		return ErrRulesActive
 	}
 	return nil

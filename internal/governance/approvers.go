@@ -106,7 +106,7 @@ func (k ApproverKeys) HasKey(key approval.PublicKey) bool {
 }
 
 // GetApproverKeys returns a map that nothing changes. A later one of the same length has the same keys.
-func (l *Ledger) GetApproverKeys() ApproverKeys { return l.approverKeys }
+func (s *State) GetApproverKeys() ApproverKeys { return s.approverKeys }
 
 // registerApprovers reserves keys for ever, so that no submitter or party can have one of them.
 func (t *transaction) registerApprovers(keys []approval.PublicKey) error {

@@ -43,23 +43,23 @@ func listSignerSets(rules *spendingRules, owner spender, amount receipt.Amount) 
 
 var testApprovers = map[rune]approval.PublicKey{'x': listApprovers(1, "x").Keys[0], 'y': listApprovers(1, "y").Keys[0]}
 
-// newApproverLedger limits a, s and m-* to EUR 0.10, which two of x and y can lift to 1.00.
-func newApproverLedger(t testing.TB) *Ledger {
-	ledger := newNamespaceLedger(t)
+// newApproverState limits a, s and m-* to EUR 0.10, which two of x and y can lift to 1.00.
+func newApproverState(t testing.TB) *State {
+	state := newNamespaceState(t)
 	for _, owner := range []Operation{{SubmitterID: "s"}, {KeyPatterns: []string{"a", "m-*"}}} {
-		assert.RequireNoError(t, ledger.Apply(startTimeMS, writeOnline(ledger, SetLimits(owner.SubmitterID, owner.KeyPatterns, limitTo("EUR", 10)),
+		assert.RequireNoError(t, state.Apply(startTimeMS, writeOnline(state, SetLimits(owner.SubmitterID, owner.KeyPatterns, limitTo("EUR", 10)),
 			SetApprovers(owner.SubmitterID, owner.KeyPatterns, listApprovers(2, "x", "y"), limitTo("EUR", 100)))))
 	}
-	return ledger
+	return state
 }
 
-func applyWithThree(ledger *Ledger, operations ...Operation) error {
-	proposal := writeOnline(ledger, operations...).Proposal
+func applyWithThree(state *State, operations ...Operation) error {
+	proposal := writeOnline(state, operations...).Proposal
 	approved, err := VerifyApprovals(cluster.Genesis, proposal.Bytes, collectApprovals(proposal, protocol.WeakQuorum))
 	if err != nil {
 		return err
 	}
-	return ledger.Apply(startTimeMS, approved)
+	return state.Apply(startTimeMS, approved)
 }
 
 func requireErrorText(t *testing.T, err error, expected string) {
@@ -84,18 +84,18 @@ func TestThreeOperatorsCanOnlyRestrictApprovers(t *testing.T) {
 		{SetApproverLimits("s", nil, limitTo("EUR", 0)), ""},
 		{RemoveApprover(derivePublicKey("x")), ""},
 	} {
-		requireErrorText(t, applyWithThree(newApproverLedger(t), test.operation), test.expected)
+		requireErrorText(t, applyWithThree(newApproverState(t), test.operation), test.expected)
 	}
 }
 
 func TestRemovalKeepsEveryQuorum(t *testing.T) {
-	ledger := newApproverLedger(t)
-	assert.RequireNoError(t, ledger.Apply(startTimeMS, writeOnline(ledger, SetApprovers("", firstMerchant, listApprovers(1, "z"), limitTo("EUR", 50)))))
-	before := ledger.GetPermissions()
+	state := newApproverState(t)
+	assert.RequireNoError(t, state.Apply(startTimeMS, writeOnline(state, SetApprovers("", firstMerchant, listApprovers(1, "z"), limitTo("EUR", 50)))))
+	before := state.GetPermissions()
 	for _, label := range []string{"x", "z", "z"} {
-		assert.RequireNoError(t, applyWithThree(ledger, RemoveApprover(derivePublicKey(label))))
+		assert.RequireNoError(t, applyWithThree(state, RemoveApprover(derivePublicKey(label))))
 	}
-	listing := ledger.BuildListing()
+	listing := state.BuildListing()
 	var actual []string
 	for _, group := range listing.KeyGroups {
 		if group.Approvers != nil {
@@ -109,8 +109,8 @@ func TestRemovalKeepsEveryQuorum(t *testing.T) {
 		t.Errorf("the removal changed the earlier permissions:\n%s", text)
 	}
 	for label, expected := range map[string]KeyState{"x": KeyRetired, "y": KeyCurrent} {
-		if state, _ := ledger.ClassifyKeys([][]byte{derivePublicKey(label)}); state != expected {
-			t.Errorf("the key of %s is %q, expected %s", label, state, expected)
+		if keyState, _ := state.ClassifyKeys([][]byte{derivePublicKey(label)}); keyState != expected {
+			t.Errorf("the key of %s is %q, expected %s", label, keyState, expected)
 		}
 	}
 }
@@ -119,7 +119,7 @@ func TestRemovalKeepsEveryQuorum(t *testing.T) {
 func TestEarlierProposalUndoesNoRestrictionOfApprovers(t *testing.T) {
 	restore := SetApprovers("", keyA, listApprovers(2, "x", "y"), limitTo("EUR", 100))
 	removeX := RemoveApprover(derivePublicKey("x"))
-	replacement := assert.RequireValue(newApproverLedger(t).BuildReplacement("s", "u", derivePublicKey("u")))
+	replacement := assert.RequireValue(newApproverState(t).BuildReplacement("s", "u", derivePublicKey("u")))
 	for name, test := range map[string]struct {
 		tested  []Operation
 		later   Operation
@@ -142,30 +142,30 @@ func TestEarlierProposalUndoesNoRestrictionOfApprovers(t *testing.T) {
 		"no approvers":                            {[]Operation{restore}, RemoveLimits("", keyA), true},
 		"another currency":                        {[]Operation{restore}, SetApprovers("", keyA, listApprovers(2, "x", "y"), limitTo("USD", 100)), false},
 	} {
-		ledger := newApproverLedger(t)
-		tested := writeOnline(ledger, test.tested...)
-		assert.RequireNoError(t, ledger.Apply(startTimeMS, writeOnline(ledger, test.later)))
-		namespaces := ledger.namespaces
-		ledger = restoreWithRules(t, ledger)
-		ledger.namespaces = namespaces
-		if err := ledger.Apply(startTimeMS, tested); errors.Is(err, ErrStale) != test.isStale || err != nil && !test.isStale {
+		state := newApproverState(t)
+		tested := writeOnline(state, test.tested...)
+		assert.RequireNoError(t, state.Apply(startTimeMS, writeOnline(state, test.later)))
+		namespaces := state.namespaces
+		state = restoreWithRules(t, state)
+		state.namespaces = namespaces
+		if err := state.Apply(startTimeMS, tested); errors.Is(err, ErrStale) != test.isStale || err != nil && !test.isStale {
 			t.Errorf("%s: got error %v, expected a stale proposal: %t", name, err, test.isStale)
 		}
 		if test.isStale {
-			assert.RequireNoError(t, ledger.Apply(startTimeMS, writeOnline(ledger, test.tested...)))
+			assert.RequireNoError(t, state.Apply(startTimeMS, writeOnline(state, test.tested...)))
 		}
 	}
 }
 
 func TestNewApproversInheritNoOtherCurrency(t *testing.T) {
-	ledger := newApproverLedger(t)
+	state := newApproverState(t)
 	for _, test := range []struct {
 		approvers          ApproverList
 		currency, expected string
 	}{{listApprovers(2, "y", "x"), "USD", "EUR USD"}, {listApprovers(1, "x", "y"), "GBP", "GBP"}, {listApprovers(1, "x"), "EUR", "EUR"}} {
-		assert.RequireNoError(t, ledger.Apply(startTimeMS, writeOnline(ledger, SetApprovers("s", nil, test.approvers, limitTo(test.currency, 1)))))
+		assert.RequireNoError(t, state.Apply(startTimeMS, writeOnline(state, SetApprovers("s", nil, test.approvers, limitTo(test.currency, 1)))))
 		var currencies []string
-		for _, limit := range ledger.submitters["s"].approvers.limits {
+		for _, limit := range state.submitters["s"].approvers.limits {
 			currencies = append(currencies, limit.Currency.String())
 		}
 		if actual := strings.Join(currencies, " "); actual != test.expected {
@@ -175,9 +175,9 @@ func TestNewApproversInheritNoOtherCurrency(t *testing.T) {
 }
 
 func TestApproverKeyHasNoOtherRole(t *testing.T) {
-	ledger := newApproverLedger(t)
-	assert.RequireNoError(t, applyWithThree(ledger, RemoveApprover(derivePublicKey("x"))))
-	assert.RequireNoError(t, ledger.Apply(startTimeMS, writeOnline(ledger, RotateSubmitter("t", derivePublicKey("t2")))))
+	state := newApproverState(t)
+	assert.RequireNoError(t, applyWithThree(state, RemoveApprover(derivePublicKey("x"))))
+	assert.RequireNoError(t, state.Apply(startTimeMS, writeOnline(state, RotateSubmitter("t", derivePublicKey("t2")))))
 	approveBy := func(key ed25519.PublicKey) Operation {
 		return SetApprovers("", keyB, NewApproverList(1, key), limitTo("EUR", 1))
 	}
@@ -195,7 +195,7 @@ func TestApproverKeyHasNoOtherRole(t *testing.T) {
 		},
 	} {
 		for _, operations := range proposals {
-			requireErrorText(t, ledger.Apply(startTimeMS, writeOnline(ledger, operations...)), expected)
+			requireErrorText(t, state.Apply(startTimeMS, writeOnline(state, operations...)), expected)
 		}
 	}
 }
@@ -209,19 +209,19 @@ func TestInvalidApproversAreRefused(t *testing.T) {
 		_, err := NewProposalAt(cluster.Genesis, startTime, startTime.AddDate(0, 0, 1), SetApprovers("s", nil, list, limitTo("EUR", 1)))
 		requireErrorText(t, err, expected)
 	}
-	ledger := NewLedger(cluster.Genesis)
-	assert.RequireNoError(t, ledger.StartRules(protocol.BlockVersion4))
-	applyAt(t, ledger, startTime, setUp...)
+	state := NewState(cluster.Genesis)
+	assert.RequireNoError(t, state.StartRules(protocol.BlockVersion4))
+	applyAt(t, state, startTime, setUp...)
 	for _, operation := range []Operation{SetApprovers("s", nil, listApprovers(1, "x"), limitTo("EUR", 1)), SetApproverLimits("s", nil, limitTo("EUR", 1)), RemoveApprover(derivePublicKey("x"))} {
-		requireErrorText(t, ledger.Apply(startTimeMS, writeOnline(ledger, operation)), "needs block version 5")
+		requireErrorText(t, state.Apply(startTimeMS, writeOnline(state, operation)), "needs block version 5")
 	}
 }
 
 func TestPreviewChargesAssumedApprovals(t *testing.T) {
-	ledger := newApproverLedger(t)
-	assert.RequireNoError(t, applyWithThree(ledger, SetApproverLimits("", merchants, Limit{limitTo("EUR", 0).Currency, 100, 150})))
+	state := newApproverState(t)
+	assert.RequireNoError(t, applyWithThree(state, SetApproverLimits("", merchants, Limit{limitTo("EUR", 0).Currency, 100, 150})))
 	isApproved := false
-	check := assert.RequireValue(ledger.NewPayoutCheck("s", nil, func(_ *receipt.Payout, reason error) error {
+	check := assert.RequireValue(state.NewPayoutCheck("s", nil, func(_ *receipt.Payout, reason error) error {
 		if isApproved {
 			return nil
 		}
@@ -235,14 +235,14 @@ func TestPreviewChargesAssumedApprovals(t *testing.T) {
 }
 
 func TestKeyThatPaysOnlyWithApprovalsCanPay(t *testing.T) {
-	ledger := newApproverLedger(t)
-	number, _ := ledger.FindActiveKey([]byte("m-1"))
+	state := newApproverState(t)
+	number, _ := state.FindActiveKey([]byte("m-1"))
 	for _, test := range []struct {
 		operation Operation
 		canPay    bool
 	}{{SetLimits("", merchants, limitTo("EUR", 0)), true}, {RemoveApprover(derivePublicKey("x")), false}} {
-		assert.RequireNoError(t, applyWithThree(ledger, test.operation))
-		if access := ledger.DescribeKeyAccess(number); access.Submitters[0].CanPay != test.canPay || access.Approvers.Quorum != 2 {
+		assert.RequireNoError(t, applyWithThree(state, test.operation))
+		if access := state.DescribeKeyAccess(number); access.Submitters[0].CanPay != test.canPay || access.Approvers.Quorum != 2 {
 			t.Errorf("after %s the key has %+v", test.operation.Kind, access)
 		}
 	}
@@ -259,19 +259,19 @@ func TestDescriptionNamesEveryApprover(t *testing.T) {
 }
 
 func FuzzReadApprovers(f *testing.F) {
-	marshalApprovers := func(ledger *Ledger) []byte {
+	marshalApprovers := func(state *State) []byte {
 		var builder cryptobyte.Builder
-		ledger.marshalApprovers(&builder)
+		state.marshalApprovers(&builder)
 		return builder.BytesOrPanic()
 	}
-	ledger := newApproverLedger(f)
-	f.Add(marshalApprovers(ledger))
+	state := newApproverState(f)
+	f.Add(marshalApprovers(state))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		parsed, input := restoreLedger(ledger), cryptobyte.String(data)
+		parsed, input := restoreState(state), cryptobyte.String(data)
 		if !parsed.readApprovers(&input) {
 			return
 		}
-		restored, expected := restoreLedger(ledger), marshalApprovers(parsed)
+		restored, expected := restoreState(state), marshalApprovers(parsed)
 		if input = expected; !restored.readApprovers(&input) || !slices.Equal(marshalApprovers(restored), expected) {
 			t.Fatalf("approvers %x do not survive encoding", expected)
 		}

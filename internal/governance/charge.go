@@ -103,18 +103,18 @@ func (r *spendingRules) buildRefusal(verdict chargeVerdict, ownerName string, ti
 // ChargeAmount counts a new request against the limits of its key and of its submitter, or against neither if it
 // returns an error. That is ErrApprovalRequired if approvals can lift every limit that the request exceeds, and
 // otherwise ErrLimitExceeded. amount is zero for an opaque message. The error is private to the submitter.
-func (l *Ledger) ChargeAmount(timestampMS uint64, submitter *Submitter, number keytable.Number, amount receipt.Amount, approvals RequestApprovals) error {
-	keyRules, key := l.getRules(number), spender{table: l.table, number: number}
+func (s *State) ChargeAmount(timestampMS uint64, submitter *Submitter, number keytable.Number, amount receipt.Amount, approvals RequestApprovals) error {
+	keyRules, key := s.getRules(number), spender{table: s.table, number: number}
 	keyVerdict, submitterVerdict := keyRules.judgeAmount(timestampMS, key, amount, &approvals), chargeNothing
 	var account spender
 	// A snapshot without pages has the buckets that no call has found expired, so a key's refusal must not read the submitter's.
 	if keyVerdict != refuseExcess && len(submitter.limits) > 0 {
-		account = findSpender(l.submitterTable, submitter.id)
+		account = findSpender(s.submitterTable, submitter.id)
 		submitterVerdict = submitter.judgeAmount(timestampMS, account, amount, &approvals)
 	}
 	switch {
 	case keyVerdict >= max(submitterVerdict, refuseUnapproved):
-		return keyRules.buildRefusal(keyVerdict, "key "+string(l.table.Get(number).ID), timestampMS, key, amount, &approvals)
+		return keyRules.buildRefusal(keyVerdict, "key "+string(s.table.Get(number).ID), timestampMS, key, amount, &approvals)
 	case submitterVerdict >= refuseUnapproved:
 		return submitter.buildRefusal(submitterVerdict, "the submitter", timestampMS, account, amount, &approvals)
 	}

@@ -14,7 +14,7 @@ import (
 
 // Checker verifies from public entries alone that each permission change, key
 // activation, request and cancellation was authorized at its position in the log.
-// It applies the same Ledger as the state machine. The zero value expects entry 0.
+// It applies the same State as the state machine. The zero value expects entry 0.
 //
 // It cannot check submitters' signatures, which are not public, and it skips
 // ceremony entries and the arithmetic of derived keys.
@@ -30,7 +30,7 @@ type Checker struct {
 	// HasAllActivations enables the check that each derived key in a proposal exists.
 	HasAllActivations bool
 
-	ledger *Ledger // nil before entry 0
+	state *State // nil before entry 0
 	// fragments holds the proposal whose approvals entry has not come yet.
 	fragments []byte
 	// unapprovedVersion is that of a rules entry whose activation must come next, or 0.
@@ -42,14 +42,14 @@ type Checker struct {
 // GetGenesis returns the identity in entry 0, or nil before that entry. The
 // caller must compare its origin and cosigner keys with the trust policy.
 func (c *Checker) GetGenesis() *protocol.Membership {
-	if c.ledger == nil {
+	if c.state == nil {
 		return nil
 	}
-	return c.ledger.membership.GetEpoch(0)
+	return c.state.membership.GetEpoch(0)
 }
 
-// GetLedger returns the state after the entries so far, or nil before entry 0.
-func (c *Checker) GetLedger() *Ledger { return c.ledger }
+// GetGovernanceState returns the state after the entries so far, or nil before entry 0.
+func (c *Checker) GetGovernanceState() *State { return c.state }
 
 // CheckEntry checks the next entry of the log, and does not retain it. After an
 // error the checker must not be used.
@@ -58,7 +58,7 @@ func (c *Checker) CheckEntry(entry []byte) error {
 	if err != nil {
 		return err
 	}
-	if (c.ledger == nil) != (entryType == receipt.TypeGenesis) {
+	if (c.state == nil) != (entryType == receipt.TypeGenesis) {
 		return fmt.Errorf("entry has type %d, but entry 0 and no other must have type %d", entryType, receipt.TypeGenesis)
 	}
 	if entryType != receipt.TypeProposal && entryType != receipt.TypeApprovals {
@@ -87,7 +87,7 @@ func (c *Checker) CheckEntry(entry []byte) error {
 	case receipt.TypeApprovals:
 		return c.checkApprovals(timestampMS, body)
 	case receipt.TypeEpoch:
-		return c.ledger.SwitchEpoch(entry)
+		return c.state.SwitchEpoch(entry)
 	case receipt.TypeEpochStart:
 		return nil
 	case receipt.TypeRules:
@@ -117,7 +117,7 @@ func (c *Checker) checkRules(body []byte) error {
 	if NeedsActivation(body[0]) {
 		c.unapprovedVersion = body[0]
 	}
-	return c.ledger.StartRules(body[0])
+	return c.state.StartRules(body[0])
 }
 
 func (c *Checker) checkGenesis(identity []byte) error {
@@ -125,7 +125,7 @@ func (c *Checker) checkGenesis(identity []byte) error {
 	if err != nil {
 		return err
 	}
-	c.ledger = NewLedger(genesis)
+	c.state = NewState(genesis)
 	return nil
 }
 
@@ -137,7 +137,7 @@ func (c *Checker) checkApprovals(timestampMS uint64, body cryptobyte.String) err
 	if !body.Empty() {
 		return errors.New("approvals entry has trailing bytes")
 	}
-	proposal, err := VerifyApprovals(c.ledger.membership, c.fragments, approvals)
+	proposal, err := VerifyApprovals(c.state.membership, c.fragments, approvals)
 	if err != nil {
 		return err
 	}
@@ -146,11 +146,11 @@ func (c *Checker) checkApprovals(timestampMS uint64, body cryptobyte.String) err
 	}
 	c.fragments, c.unapprovedVersion = nil, 0
 	if c.HasAllActivations {
-		if err := c.ledger.CheckDerivedKeysExist(proposal.Proposal); err != nil {
+		if err := c.state.CheckDerivedKeysExist(proposal.Proposal); err != nil {
 			return err
 		}
 	}
-	return c.ledger.Apply(timestampMS, proposal)
+	return c.state.Apply(timestampMS, proposal)
 }
 
 func (c *Checker) checkActivation(entry []byte) error {
@@ -161,7 +161,7 @@ func (c *Checker) checkActivation(entry []byte) error {
 	if activation.IsDerived() {
 		return c.checkCreation(&activation)
 	}
-	_, err = c.ledger.ActivateKey(string(activation.KeyID), activation.PublicKey, 0) // A checker does not track heads.
+	_, err = c.state.ActivateKey(string(activation.KeyID), activation.PublicKey, 0) // A checker does not track heads.
 	return err
 }
 
@@ -170,7 +170,7 @@ func (c *Checker) checkRoot(entry []byte) error {
 	if err != nil {
 		return err
 	}
-	return c.ledger.ActivateRoot(string(root.Prefix), root.PublicKey)
+	return c.state.ActivateRoot(string(root.Prefix), root.PublicKey)
 }
 
 func (c *Checker) checkCreation(activation *receipt.ActivationEntry) error {
@@ -181,21 +181,21 @@ func (c *Checker) checkCreation(activation *receipt.ActivationEntry) error {
 	if err != nil {
 		return err
 	}
-	submitter := c.ledger.submitters[string(derivation.SubmitterID)]
+	submitter := c.state.submitters[string(derivation.SubmitterID)]
 	if submitter == nil {
 		return fmt.Errorf("key %q names submitter %q, which no proposal added", activation.KeyID, derivation.SubmitterID)
 	}
-	if _, isActive := c.ledger.FindActiveKey(activation.KeyID); isActive {
+	if _, isActive := c.state.FindActiveKey(activation.KeyID); isActive {
 		return fmt.Errorf("key %q is already active", activation.KeyID)
 	}
-	namespace, err := c.ledger.AuthorizeCreation(submitter, activation.KeyID, nil)
+	namespace, err := c.state.AuthorizeCreation(submitter, activation.KeyID, nil)
 	if err != nil {
 		return fmt.Errorf("key %q of submitter %q: %w", activation.KeyID, derivation.SubmitterID, err)
 	}
 	if namespace.Prefix != string(derivation.Prefix) {
 		return fmt.Errorf("key %q names the prefix %q, expected %q", activation.KeyID, derivation.Prefix, namespace.Prefix)
 	}
-	c.ledger.AddDerivedKey(namespace, activation.KeyID, activation.PublicKey, 0)
+	c.state.AddDerivedKey(namespace, activation.KeyID, activation.PublicKey, 0)
 	return nil
 }
 
@@ -216,13 +216,13 @@ func (c *Checker) checkCancellation(entry []byte) error {
 }
 
 func (c *Checker) checkAuthorization(entryType byte, timestampMS uint64, submitterID, keyID, requestID []byte) error {
-	submitter := c.ledger.submitters[string(submitterID)]
+	submitter := c.state.submitters[string(submitterID)]
 	if submitter == nil {
 		return fmt.Errorf("request %q names submitter %q, which no proposal added", requestID, submitterID)
 	}
-	number, _ := c.ledger.FindActiveKey(keyID)
-	err := c.ledger.AuthorizeEntry(entryType, submitter, number, requestID)
-	if err == nil && entryType == receipt.TypeRequest && c.ReadMessage != nil && len(submitter.limits)+len(c.ledger.getRules(number).limits) > 0 {
+	number, _ := c.state.FindActiveKey(keyID)
+	err := c.state.AuthorizeEntry(entryType, submitter, number, requestID)
+	if err == nil && entryType == receipt.TypeRequest && c.ReadMessage != nil && len(submitter.limits)+len(c.state.getRules(number).limits) > 0 {
 		err = c.checkAmount(timestampMS, submitter, number, requestID, keyID)
 	}
 	if err != nil {
@@ -234,7 +234,7 @@ func (c *Checker) checkAuthorization(entryType byte, timestampMS uint64, submitt
 func (c *Checker) checkAmount(timestampMS uint64, submitter *Submitter, number keytable.Number, requestID, keyID []byte) error {
 	message, err := c.ReadMessage()
 	var approvals RequestApprovals
-	if err == nil && (submitter.approvers != nil || c.ledger.getRules(number).approvers != nil) {
+	if err == nil && (submitter.approvers != nil || c.state.getRules(number).approvers != nil) {
 		approvals.Evidence, approvals.Position, err = c.ReadApprovals()
 	}
 	if err != nil {
@@ -243,5 +243,5 @@ func (c *Checker) checkAmount(timestampMS uint64, submitter *Submitter, number k
 	}
 	approvals.areTotalsIncomplete = c.hasUncountedPayout
 	amount, _, invalid := receipt.CheckMessage(message, requestID, keyID)
-	return errors.Join(invalid, c.ledger.ChargeAmount(timestampMS, submitter, number, amount, approvals))
+	return errors.Join(invalid, c.state.ChargeAmount(timestampMS, submitter, number, amount, approvals))
 }

@@ -20,18 +20,18 @@ var (
 // AuthorizeCreation returns the namespace of keyID, which is not active, if submitter may create that
 // key. pendingCounts has the keys of each namespace that are authorized and not added yet.
 // The state machine and auditors both apply it.
-func (l *Ledger) AuthorizeCreation(submitter *Submitter, keyID []byte, pendingCounts map[*Namespace]int) (*Namespace, error) {
-	namespace := l.FindNamespace(keyID)
+func (s *State) AuthorizeCreation(submitter *Submitter, keyID []byte, pendingCounts map[*Namespace]int) (*Namespace, error) {
+	namespace := s.FindNamespace(keyID)
 	switch {
 	case submitter.Revoked:
 		return nil, ErrRevoked
 	case namespace == nil || !submitter.isGrantedNamespace(namespace):
 		return nil, ErrOutsideNamespaces
-	case l.keys[namespace.ordinal].isFrozen:
+	case s.keys[namespace.ordinal].isFrozen:
 		return nil, ErrNamespaceFrozen
 	case namespace.Root == nil:
 		return nil, ErrRootPending
-	case l.CountDerivedKeys(namespace)+pendingCounts[namespace] >= namespace.MaxKeys:
+	case s.CountDerivedKeys(namespace)+pendingCounts[namespace] >= namespace.MaxKeys:
 		return nil, fmt.Errorf("%w of %d", ErrNamespaceFull, namespace.MaxKeys)
 	}
 	return namespace, nil
@@ -39,26 +39,26 @@ func (l *Ledger) AuthorizeCreation(submitter *Submitter, keyID []byte, pendingCo
 
 // AuthorizeRecreation returns nil if submitter gets the activation of an active key that it asks to
 // create. As with a logged request, neither a freeze nor max-keys refuses that.
-func (l *Ledger) AuthorizeRecreation(submitter *Submitter, number keytable.Number) error {
-	if namespaceNumber, _ := l.table.GetOrigin(number); namespaceNumber == 0 {
+func (s *State) AuthorizeRecreation(submitter *Submitter, number keytable.Number) error {
+	if namespaceNumber, _ := s.table.GetOrigin(number); namespaceNumber == 0 {
 		return ErrOutsideNamespaces
 	}
-	return l.CheckAccess(submitter, number)
+	return s.CheckAccess(submitter, number)
 }
 
 // AddDerivedKey records the activation entry at activationIndex of a key that is not active.
-func (l *Ledger) AddDerivedKey(namespace *Namespace, keyID []byte, publicKey [32]byte, activationIndex uint64) keytable.Number {
-	return l.table.Add(keytable.Key{ID: keyID, PublicKey: publicKey, ActivationIndex: activationIndex, Namespace: namespace.GetNumber()})
+func (s *State) AddDerivedKey(namespace *Namespace, keyID []byte, publicKey [32]byte, activationIndex uint64) keytable.Number {
+	return s.table.Add(keytable.Key{ID: keyID, PublicKey: publicKey, ActivationIndex: activationIndex, Namespace: namespace.GetNumber()})
 }
 
 // CountDerivedKeys returns the number of active keys in namespace.
-func (l *Ledger) CountDerivedKeys(namespace *Namespace) int {
-	return l.table.CountInNamespace(namespace.GetNumber())
+func (s *State) CountDerivedKeys(namespace *Namespace) int {
+	return s.table.CountInNamespace(namespace.GetNumber())
 }
 
 // ListDerivedKeyIDs returns the single keys of namespaces that proposal names, each once. Neither Apply
 // nor PreviewProposal asks whether they exist.
-func (l *Ledger) ListDerivedKeyIDs(proposal *Proposal) (keyIDs []string) {
+func (s *State) ListDerivedKeyIDs(proposal *Proposal) (keyIDs []string) {
 	var created protocol.PrefixMap[bool]
 	for _, name := range proposal.ListCreatedNamespaces() {
 		prefix, _ := protocol.CutNamespace(name)
@@ -68,7 +68,7 @@ func (l *Ledger) ListDerivedKeyIDs(proposal *Proposal) (keyIDs []string) {
 		operation := &proposal.Operations[i]
 		for _, name := range operation.keyIDs {
 			isInCreated, _ := created.FindPrefixOf([]byte(name))
-			if operation.Kind != KindCreateKeys && !isNamespaceName(name) && (isInCreated || l.findParent(name) != nil) {
+			if operation.Kind != KindCreateKeys && !isNamespaceName(name) && (isInCreated || s.findParent(name) != nil) {
 				keyIDs = append(keyIDs, name)
 			}
 		}
@@ -78,10 +78,10 @@ func (l *Ledger) ListDerivedKeyIDs(proposal *Proposal) (keyIDs []string) {
 }
 
 // CheckDerivedKeysExist rejects a proposal with a mistyped ID, which must not pass for a freeze.
-// It needs a ledger with all activations. Other readers can omit it, because a rejected proposal is not logged.
-func (l *Ledger) CheckDerivedKeysExist(proposal *Proposal) error {
-	for _, keyID := range l.ListDerivedKeyIDs(proposal) {
-		if _, exists := l.table.Find([]byte(keyID)); !exists {
+// It needs a state with all activations. Other readers can omit it, because a rejected proposal is not logged.
+func (s *State) CheckDerivedKeysExist(proposal *Proposal) error {
+	for _, keyID := range s.ListDerivedKeyIDs(proposal) {
+		if _, exists := s.table.Find([]byte(keyID)); !exists {
 			return fmt.Errorf("key %q does not exist", keyID)
 		}
 	}
@@ -93,14 +93,14 @@ const noOrdinal = -1
 
 // locateKey returns the ordinals of the statuses of an active key. An independent key has only
 // own, and a derived key has own only if it is an exception.
-func (l *Ledger) locateKey(number keytable.Number) (own, parent int) {
-	namespaceNumber, ordinal := l.table.GetOrigin(number)
+func (s *State) locateKey(number keytable.Number) (own, parent int) {
+	namespaceNumber, ordinal := s.table.GetOrigin(number)
 	if namespaceNumber == 0 {
 		return int(ordinal), noOrdinal
 	}
 	parent = int(namespaceNumber) - 1
-	if l.exceptionCount > 0 {
-		if own, isException := l.keyOrdinals[string(l.table.Get(number).ID)]; isException {
+	if s.exceptionCount > 0 {
+		if own, isException := s.keyOrdinals[string(s.table.Get(number).ID)]; isException {
 			return own, parent
 		}
 	}
@@ -137,20 +137,20 @@ func (p *permissions) findRestrictions(name string) (isFrozen bool, rules spendi
 }
 
 // getRules returns the limits and approvers that apply to an active key.
-func (l *Ledger) getRules(number keytable.Number) spendingRules {
-	_, rules := l.mergeStatuses(l.locateKey(number))
+func (s *State) getRules(number keytable.Number) spendingRules {
+	_, rules := s.mergeStatuses(s.locateKey(number))
 	return rules
 }
 
 // IsFrozen reports whether an active key refuses new requests.
-func (l *Ledger) IsFrozen(number keytable.Number) bool {
-	isFrozen, _ := l.mergeStatuses(l.locateKey(number))
+func (s *State) IsFrozen(number keytable.Number) bool {
+	isFrozen, _ := s.mergeStatuses(s.locateKey(number))
 	return isFrozen
 }
 
 // isGranted reports whether submitter, revoked or not, has a grant of an active key.
-func (l *Ledger) isGranted(submitter *Submitter, number keytable.Number) bool {
-	own, parent := l.locateKey(number)
+func (s *State) isGranted(submitter *Submitter, number keytable.Number) bool {
+	own, parent := s.locateKey(number)
 	return submitter.hasAllKeys || submitter.hasGrantBit(own) != submitter.hasGrantBit(parent)
 }
 
@@ -163,12 +163,12 @@ func (s *Submitter) isGrantedNamespace(namespace *Namespace) bool {
 }
 
 // ListGrantedNamespaces returns the namespaces in which submitter, revoked or not, can create keys.
-func (l *Ledger) ListGrantedNamespaces(submitter *Submitter) []*Namespace {
-	return slices.DeleteFunc(l.ListNamespaces(), func(namespace *Namespace) bool { return !submitter.isGrantedNamespace(namespace) })
+func (s *State) ListGrantedNamespaces(submitter *Submitter) []*Namespace {
+	return slices.DeleteFunc(s.ListNamespaces(), func(namespace *Namespace) bool { return !submitter.isGrantedNamespace(namespace) })
 }
 
 // DescribeNamespace returns whether namespace is frozen, and the default limits and approvers of its keys.
-func (l *Ledger) DescribeNamespace(namespace *Namespace) (isFrozen bool, limits []protocol.Allowance, approvers *protocol.Approvers) {
-	status := &l.keys[namespace.ordinal]
+func (s *State) DescribeNamespace(namespace *Namespace) (isFrozen bool, limits []protocol.Allowance, approvers *protocol.Approvers) {
+	status := &s.keys[namespace.ordinal]
 	return status.isFrozen, status.limits.listBounds(), status.approvers.describeBounds()
 }

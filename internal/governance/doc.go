@@ -3,7 +3,7 @@
 // I/O.
 //
 // A proposal that can only narrow the power to move money needs the approvals of three operators,
-// and any other needs five. The Ledger holds the keys, submitters, grants and limits that result
+// and any other needs five. The State holds the keys, submitters, grants and limits that result
 // from the accepted proposals. Each accepted proposal is logged with its approvals, so a reader of
 // the log can compute the same permissions. No proposal's result depends on the activation of a
 // derived key, so that reader needs none of those entries. The replicas also reject a proposal that

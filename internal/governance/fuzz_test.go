@@ -7,21 +7,21 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 )
 
-func FuzzParseLedger(f *testing.F) {
-	ledger := NewLedger(cluster.Genesis)
-	f.Add(marshalLedger(ledger))
+func FuzzParseState(f *testing.F) {
+	state := NewState(cluster.Genesis)
+	f.Add(marshalState(state))
 	proposal := proposeAt(startTime, CreateKeys([]string{"k{0..3}"}), AddSubmitter("s", derivePublicKey("s")), GrantKeys("s", []string{"k3"}))
-	if err := ledger.Apply(proposal.CreatedMS, &ApprovedProposal{Proposal: proposal}); err != nil {
+	if err := state.Apply(proposal.CreatedMS, &ApprovedProposal{Proposal: proposal}); err != nil {
 		f.Fatal(err)
 	}
-	f.Add(marshalLedger(ledger))
+	f.Add(marshalState(state))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		input := cryptobyte.String(data)
-		parsed, err := ParseLedger(cluster.Genesis, &input)
+		parsed, err := ParseState(cluster.Genesis, &input)
 		if err != nil {
 			return
 		}
-		if expected, actual := marshalLedger(parsed), marshalLedger(restoreLedger(parsed)); !bytes.Equal(actual, expected) {
+		if expected, actual := marshalState(parsed), marshalState(restoreState(parsed)); !bytes.Equal(actual, expected) {
 			t.Fatalf("snapshot %x was restored as %x", expected, actual)
 		}
 	})
@@ -42,20 +42,20 @@ func FuzzParseProposalPEM(f *testing.F) {
 }
 
 func FuzzReadNamespaces(f *testing.F) {
-	marshalNamespaces := func(ledger *Ledger) []byte {
+	marshalNamespaces := func(state *State) []byte {
 		var builder cryptobyte.Builder
-		ledger.MarshalNamespaces(&builder)
+		state.MarshalNamespaces(&builder)
 		return builder.BytesOrPanic()
 	}
-	ledger := newNamespaceLedger(f)
-	applyAt(f, ledger, startTime, CreateNamespace("n-", 1), FreezeKeys(firstMerchant))
-	f.Add(marshalNamespaces(ledger))
+	state := newNamespaceState(f)
+	applyAt(f, state, startTime, CreateNamespace("n-", 1), FreezeKeys(firstMerchant))
+	f.Add(marshalNamespaces(state))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		parsed, input := restoreLedger(ledger), cryptobyte.String(data)
+		parsed, input := restoreState(state), cryptobyte.String(data)
 		if !parsed.ReadNamespaces(&input) {
 			return
 		}
-		restored, expected := restoreLedger(ledger), marshalNamespaces(parsed)
+		restored, expected := restoreState(state), marshalNamespaces(parsed)
 		if input = expected; !restored.ReadNamespaces(&input) || !bytes.Equal(marshalNamespaces(restored), expected) {
 			t.Fatalf("namespaces %x do not survive encoding", expected)
 		}

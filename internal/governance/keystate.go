@@ -44,13 +44,13 @@ func (s Secrets) Classify(publicKeys [][]byte) (state KeyState, explanation stri
 	return "", ""
 }
 
-// ClassifyKeys is Classify for the secrets of l.
-func (l *Ledger) ClassifyKeys(publicKeys [][]byte) (state KeyState, explanation string) {
-	return l.ListSecrets().Classify(publicKeys)
+// ClassifyKeys is Classify for the secrets of s.
+func (s *State) ClassifyKeys(publicKeys [][]byte) (state KeyState, explanation string) {
+	return s.ListSecrets().Classify(publicKeys)
 }
 
 // ListSecrets returns the keys of all parties, submitters and approvers so far.
-func (l *Ledger) ListSecrets() (secrets Secrets) {
+func (s *State) ListSecrets() (secrets Secrets) {
 	isListed := map[string]bool{}
 	addKey := func(key []byte, state KeyState, format string, operands ...any) {
 		if !isListed[string(key)] {
@@ -64,33 +64,33 @@ func (l *Ledger) ListSecrets() (secrets Secrets) {
 			}
 		}
 	}
-	addParties(l.membership, KeyCurrent, "It belongs to %s in the current epoch %d.")
-	if l.pending != nil {
-		addParties(l.pending, KeyPending, "It belongs to %s in the approved epoch %d, which has not begun.")
+	addParties(s.membership, KeyCurrent, "It belongs to %s in the current epoch %d.")
+	if s.pending != nil {
+		addParties(s.pending, KeyPending, "It belongs to %s in the approved epoch %d, which has not begun.")
 	}
-	for _, id := range slices.Sorted(maps.Keys(l.submitters)) {
-		if submitter := l.submitters[id]; !submitter.Revoked {
+	for _, id := range slices.Sorted(maps.Keys(s.submitters)) {
+		if submitter := s.submitters[id]; !submitter.Revoked {
 			addKey(submitter.PublicKey, KeyCurrent, "It belongs to submitter %s.", id)
 		}
 	}
-	for _, rules := range l.listAllRules() {
+	for _, rules := range s.listAllRules() {
 		if rules.approvers != nil {
 			for _, key := range rules.approvers.Keys {
 				addKey(key[:], KeyCurrent, "It belongs to an approver.")
 			}
 		}
 	}
-	for _, key := range slices.SortedFunc(maps.Keys(l.approverKeys), compareArrays) {
+	for _, key := range slices.SortedFunc(maps.Keys(s.approverKeys), compareArrays) {
 		addKey(key[:], KeyRetired, "It belonged to an approver, who approves for no key or submitter now.")
 	}
-	for earlier := l.membership.Previous; earlier != nil; earlier = earlier.Previous {
+	for earlier := s.membership.Previous; earlier != nil; earlier = earlier.Previous {
 		addParties(earlier, KeyRetired, "It belonged to %s until the end of epoch %d.")
 	}
-	for _, key := range slices.SortedFunc(maps.Keys(l.keyOwners), func(a, b [32]byte) int { return bytes.Compare(a[:], b[:]) }) {
-		addKey(key[:], KeyRetired, "It belonged to submitter %s, which was revoked or has another key.", l.keyOwners[key])
+	for _, key := range slices.SortedFunc(maps.Keys(s.keyOwners), func(a, b [32]byte) int { return bytes.Compare(a[:], b[:]) }) {
+		addKey(key[:], KeyRetired, "It belonged to submitter %s, which was revoked or has another key.", s.keyOwners[key])
 	}
 	// A signer key and an encryption key have the same size.
-	for key := range slices.Chunk(l.dealtKeys, ed25519.PublicKeySize) {
+	for key := range slices.Chunk(s.dealtKeys, ed25519.PublicKeySize) {
 		addKey(key, KeyRetired, "It belongs to a refresh that was abandoned.")
 	}
 	return secrets

@@ -107,9 +107,9 @@ func (l *activeLimit) getRemaining(timestampMS uint64, owner spender) uint64 {
 
 // ListAllowances returns the limits that apply to submitter's requests with the
 // key, and what remains of them at timestampMS. Like ChargeAmount, it changes the
-// ledger.
-func (l *Ledger) ListAllowances(timestampMS uint64, submitter *Submitter, number keytable.Number) protocol.Allowances {
-	rules, key, account := l.getRules(number), spender{table: l.table, number: number}, findSpender(l.submitterTable, submitter.id)
+// state.
+func (s *State) ListAllowances(timestampMS uint64, submitter *Submitter, number keytable.Number) protocol.Allowances {
+	rules, key, account := s.getRules(number), spender{table: s.table, number: number}, findSpender(s.submitterTable, submitter.id)
 	return protocol.Allowances{
 		Key:                rules.limits.listAllowances(timestampMS, key),
 		Submitter:          submitter.limits.listAllowances(timestampMS, account),
@@ -136,13 +136,13 @@ func (s limitSet) listBounds() []protocol.Allowance {
 }
 
 // HasLimitIn reports whether any key or submitter, or its approvers, has a limit in currency.
-func (l *Ledger) HasLimitIn(currency receipt.Currency) bool {
-	for _, submitter := range l.submitters {
+func (s *State) HasLimitIn(currency receipt.Currency) bool {
+	for _, submitter := range s.submitters {
 		if submitter.hasLimitIn(currency) {
 			return true
 		}
 	}
-	return slices.ContainsFunc(l.keys, func(key keyStatus) bool { return key.hasLimitIn(currency) })
+	return slices.ContainsFunc(s.keys, func(key keyStatus) bool { return key.hasLimitIn(currency) })
 }
 
 func (r *spendingRules) hasLimitIn(currency receipt.Currency) bool {

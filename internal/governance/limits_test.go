@@ -17,7 +17,7 @@ func setKeyLimit(keyID, currency string, maxAmount, maxDailyTotal uint64) Operat
 }
 
 func TestThreeNarrowAndFiveWiden(t *testing.T) {
-	restricted := NewLedger(cluster.Genesis)
+	restricted := NewState(cluster.Genesis)
 	euro := receipt.Currency([]byte("EUR"))
 	applyAt(t, restricted, startTime, append(slices.Clone(setUp),
 		setKeyLimit("a", "EUR", 10, 100), SetLimits("s", nil, Limit{euro, 10, 100}), SetPrefix("s", "s-"), WithdrawKeys("s", []string{"b"}))...)
@@ -45,17 +45,17 @@ func TestThreeNarrowAndFiveWiden(t *testing.T) {
 		"withdrawal":         {3, false, []Operation{WithdrawKeys("s", []string{"a"})}},
 		"grant":              {5, true, []Operation{GrantKeys("s", []string{"b"})}},
 	} {
-		ledger, proposal := restoreLedger(restricted), proposeAt(startTime, test.operations...)
-		if quorum, err := ledger.PreviewProposal(startTimeMS, proposal); quorum != test.quorum {
+		state, proposal := restoreState(restricted), proposeAt(startTime, test.operations...)
+		if quorum, err := state.PreviewProposal(startTimeMS, proposal); quorum != test.quorum {
 			t.Errorf("%s: preview has quorum %d and error %v, expected %d", name, quorum, err, test.quorum)
 		}
-		if _, err := ledger.PreviewProposal(startTimeMS, proposeAt(startTime.Add(-time.Second), test.operations...)); (err != nil) != test.isCancellable {
+		if _, err := state.PreviewProposal(startTimeMS, proposeAt(startTime.Add(-time.Second), test.operations...)); (err != nil) != test.isCancellable {
 			t.Errorf("%s: a proposal from before the restriction has error %v", name, err)
 		}
 		for _, approvalCount := range []int{test.quorum - 1, test.quorum} {
 			approved, err := VerifyApprovals(cluster.Genesis, proposal.Bytes, collectApprovals(proposal, approvalCount))
 			if err == nil {
-				err = ledger.Apply(startTimeMS, approved)
+				err = state.Apply(startTimeMS, approved)
 			}
 			if (err == nil) != (approvalCount == test.quorum) {
 				t.Errorf("%s: %d approvals give error %v, expected a quorum of %d", name, approvalCount, err, test.quorum)
@@ -65,15 +65,15 @@ func TestThreeNarrowAndFiveWiden(t *testing.T) {
 }
 
 func TestSubmitterApprovesOnlyItsOwnRevocation(t *testing.T) {
-	ledger := NewLedger(cluster.Genesis)
-	applyAt(t, ledger, startTime, append(slices.Clone(setUp), AddSubmitter("t", derivePublicKey("t")))...)
+	state := NewState(cluster.Genesis)
+	applyAt(t, state, startTime, append(slices.Clone(setUp), AddSubmitter("t", derivePublicKey("t")))...)
 	applySigned := func(signer string, operations ...Operation) error {
 		proposal := proposeAt(startTime, operations...)
 		approved, err := VerifyApprovals(cluster.Genesis, proposal.Bytes, []Approval{proposal.Approve(protocol.PartyID(submitterParty), protocoltest.DeriveKey(signer))})
 		if err != nil {
 			return err
 		}
-		return ledger.Apply(startTimeMS, approved)
+		return state.Apply(startTimeMS, approved)
 	}
 	revokeSelf := func(submitterID, keyOwner string) Operation {
 		return Operation{Kind: KindRevokeSelf, SubmitterID: submitterID, PublicKey: derivePublicKey(keyOwner)}
@@ -83,14 +83,14 @@ func TestSubmitterApprovesOnlyItsOwnRevocation(t *testing.T) {
 	assert.CheckErrorText(t, applySigned("s", revokeSelf("t", "t")), "not signed by the public key")
 	assert.CheckErrorText(t, applySigned("s", revokeSelf("t", "s")), "not signed by the current key")
 	assert.RequireNoError(t, applySigned("s", revokeSelf("s", "s")))
-	if err := ledger.CheckAccess(ledger.GetSubmitter("s"), 0); !errors.Is(err, ErrRevoked) {
+	if err := state.CheckAccess(state.GetSubmitter("s"), 0); !errors.Is(err, ErrRevoked) {
 		t.Errorf("error is %v, expected %v", err, ErrRevoked)
 	}
 }
 
 func TestPreviewRefusesMoreThanMaxKeys(t *testing.T) {
-	ledger := NewLedger(cluster.Genesis)
-	applyAt(t, ledger, startTime, setUp...)
-	_, err := ledger.PreviewProposal(startTimeMS, proposeAt(startTime, CreateKeys([]string{"k{1..100000}"})))
+	state := NewState(cluster.Genesis)
+	applyAt(t, state, startTime, setUp...)
+	_, err := state.PreviewProposal(startTimeMS, proposeAt(startTime, CreateKeys([]string{"k{1..100000}"})))
 	assert.CheckErrorText(t, err, "a signer holds at most 100000")
 }

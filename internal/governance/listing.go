@@ -12,7 +12,7 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 )
 
-// Listing is the public part of a Ledger. Its key lists hold IDs, ranges and namespaces.
+// Listing is the public part of a State. Its key lists hold IDs, ranges and namespaces.
 type Listing struct {
 	Submitters []ListedSubmitter `json:"submitters"`
 	FrozenKeys []string          `json:"frozen_keys"`
@@ -52,12 +52,12 @@ type KeyGroup struct {
 }
 
 // BuildListing returns the submitters, grants, freezes, limits and voids.
-func (l *Ledger) BuildListing() Listing {
-	listing := Listing{Submitters: []ListedSubmitter{}, Namespaces: []ListedNamespace{}, KeyGroups: []KeyGroup{}, Voids: l.ListVoids()}
-	listing.FrozenKeys = l.selectKeys(func(ordinal int) bool { return l.keys[ordinal].isFrozen })
-	for _, id := range slices.Sorted(maps.Keys(l.submitters)) {
-		submitter := l.submitters[id]
-		granted, withdrawn := l.listGrants(submitter)
+func (s *State) BuildListing() Listing {
+	listing := Listing{Submitters: []ListedSubmitter{}, Namespaces: []ListedNamespace{}, KeyGroups: []KeyGroup{}, Voids: s.ListVoids()}
+	listing.FrozenKeys = s.selectKeys(func(ordinal int) bool { return s.keys[ordinal].isFrozen })
+	for _, id := range slices.Sorted(maps.Keys(s.submitters)) {
+		submitter := s.submitters[id]
+		granted, withdrawn := s.listGrants(submitter)
 		if submitter.Revoked {
 			granted, withdrawn = []string{}, nil
 		}
@@ -65,7 +65,7 @@ func (l *Ledger) BuildListing() Listing {
 			id, submitter.PublicKey, submitter.Revoked, submitter.prefix, granted, withdrawn, submitter.limits.listBounds(), submitter.approvers.describeBounds(),
 		})
 	}
-	for _, namespace := range l.namespaces.IterateAll() {
+	for _, namespace := range s.namespaces.IterateAll() {
 		listed := ListedNamespace{Prefix: namespace.Prefix, MaxKeys: namespace.MaxKeys}
 		if namespace.Root != nil {
 			listed.RootKey = namespace.Root.PublicKey[:]
@@ -73,8 +73,8 @@ func (l *Ledger) BuildListing() Listing {
 		listing.Namespaces = append(listing.Namespaces, listed)
 	}
 	groupIndexes := map[string]int{}
-	for _, name := range l.keyIDs {
-		isFrozen, rules := l.findRestrictions(name)
+	for _, name := range s.keyIDs {
+		isFrozen, rules := s.findRestrictions(name)
 		limits, approvers := rules.limits.listBounds(), rules.approvers.describeBounds()
 		description := fmt.Sprint(limits, isFrozen, approvers)
 		if _, exists := groupIndexes[description]; !exists {
@@ -90,9 +90,9 @@ func (l *Ledger) BuildListing() Listing {
 	return listing
 }
 
-func (l *Ledger) selectKeys(isSelected func(ordinal int) bool) []string {
+func (s *State) selectKeys(isSelected func(ordinal int) bool) []string {
 	var keyIDs []string
-	for ordinal, keyID := range l.keyIDs {
+	for ordinal, keyID := range s.keyIDs {
 		if isSelected(ordinal) {
 			keyIDs = append(keyIDs, keyID)
 		}

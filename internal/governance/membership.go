@@ -85,21 +85,21 @@ func (p *permissions) isPartyKey(latest *protocol.Membership, key []byte) bool {
 }
 
 // GetMembership returns the membership of the current epoch.
-func (l *Ledger) GetMembership() *protocol.Membership { return l.membership }
+func (s *State) GetMembership() *protocol.Membership { return s.membership }
 
 // GetPendingMembership returns the approved membership of the next epoch, or nil.
-func (l *Ledger) GetPendingMembership() *protocol.Membership { return l.pending }
+func (s *State) GetPendingMembership() *protocol.Membership { return s.pending }
 
 // SwitchEpoch applies an epoch entry, which must hold the pending membership.
-func (l *Ledger) SwitchEpoch(entry []byte) error {
-	next, err := l.membership.ParseEpochEntry(entry)
+func (s *State) SwitchEpoch(entry []byte) error {
+	next, err := s.membership.ParseEpochEntry(entry)
 	if err != nil {
 		return err
 	}
 	_, timestampMS, _ := receipt.ParseEntryHeader(entry)
-	if l.pending == nil || !bytes.Equal(entry, l.pending.MarshalEpochEntry(timestampMS, next.Switch)) {
+	if s.pending == nil || !bytes.Equal(entry, s.pending.MarshalEpochEntry(timestampMS, next.Switch)) {
 		return fmt.Errorf("the membership of epoch %d is not the one that the operators approved", next.Epoch)
 	}
-	l.membership, l.pending = next, nil
+	s.membership, s.pending = next, nil
 	return nil
 }

@@ -95,17 +95,17 @@ func (p *permissions) findParent(name string) *Namespace {
 }
 
 // ActivateRoot records that the generation of the root key of a namespace has ended.
-func (l *Ledger) ActivateRoot(prefix string, publicKey [32]byte) error {
-	pending := l.FindNamespace([]byte(prefix))
+func (s *State) ActivateRoot(prefix string, publicKey [32]byte) error {
+	pending := s.FindNamespace([]byte(prefix))
 	if pending == nil || pending.Prefix != prefix || pending.Root != nil {
 		return fmt.Errorf("no proposal created the namespace with prefix %q, or it has its root key already", prefix)
 	}
 	active := new(*pending)
 	var err error
-	if active.Root, err = derive.NewRoot(l.membership.ClusterID(), publicKey); err != nil {
+	if active.Root, err = derive.NewRoot(s.membership.ClusterID(), publicKey); err != nil {
 		return err
 	}
-	l.namespaces = l.namespaces.With(prefix, active)
+	s.namespaces = s.namespaces.With(prefix, active)
 	return nil
 }
 
@@ -176,20 +176,20 @@ func (t *transaction) setGrants(submitter *Submitter, names []string, bit uint) 
 }
 
 // listGrants returns the names that submitter is granted, and the keys of those namespaces that it is not.
-func (l *Ledger) listGrants(submitter *Submitter) (granted, withdrawn []string) {
+func (s *State) listGrants(submitter *Submitter) (granted, withdrawn []string) {
 	isWithdrawn := func(ordinal int) bool {
-		parent := l.findParent(l.keyIDs[ordinal])
+		parent := s.findParent(s.keyIDs[ordinal])
 		return parent != nil && submitter.grants.Bit(parent.ordinal) == 1
 	}
-	granted = l.selectKeys(func(ordinal int) bool { return submitter.grants.Bit(ordinal) == 1 && !isWithdrawn(ordinal) })
-	withdrawn = l.selectKeys(func(ordinal int) bool { return submitter.grants.Bit(ordinal) == 1 && isWithdrawn(ordinal) })
+	granted = s.selectKeys(func(ordinal int) bool { return submitter.grants.Bit(ordinal) == 1 && !isWithdrawn(ordinal) })
+	withdrawn = s.selectKeys(func(ordinal int) bool { return submitter.grants.Bit(ordinal) == 1 && isWithdrawn(ordinal) })
 	return granted, withdrawn
 }
 
 // MarshalNamespaces writes a count and then, ordered by prefix, each namespace's
 // ordinal (4), max_keys (4) and root key (1 + n), which is empty while it is pending.
-func (l *Ledger) MarshalNamespaces(builder *cryptobyte.Builder) {
-	namespaces := l.ListNamespaces()
+func (s *State) MarshalNamespaces(builder *cryptobyte.Builder) {
+	namespaces := s.ListNamespaces()
 	builder.AddUint32(uint32(len(namespaces)))
 	for _, namespace := range namespaces {
 		builder.AddUint32(uint32(namespace.ordinal))
@@ -202,29 +202,29 @@ func (l *Ledger) MarshalNamespaces(builder *cryptobyte.Builder) {
 	}
 }
 
-// ReadNamespaces reads the output of MarshalNamespaces into a ledger that has its keys.
-func (l *Ledger) ReadNamespaces(input *cryptobyte.String) bool {
-	if !ReadLists(input, l.readNamespace) {
+// ReadNamespaces reads the output of MarshalNamespaces into a state that has its keys.
+func (s *State) ReadNamespaces(input *cryptobyte.String) bool {
+	if !ReadLists(input, s.readNamespace) {
 		return false
 	}
-	for _, name := range l.keyIDs {
-		if l.findParent(name) != nil {
-			l.exceptionCount++
+	for _, name := range s.keyIDs {
+		if s.findParent(name) != nil {
+			s.exceptionCount++
 		}
 	}
 	return true
 }
 
-func (l *Ledger) readNamespace(input *cryptobyte.String) bool {
+func (s *State) readNamespace(input *cryptobyte.String) bool {
 	var ordinal, maxKeys uint32
 	var root cryptobyte.String
-	if !input.ReadUint32(&ordinal) || !input.ReadUint32(&maxKeys) || !input.ReadUint8LengthPrefixed(&root) || int(ordinal) >= len(l.keyIDs) {
+	if !input.ReadUint32(&ordinal) || !input.ReadUint32(&maxKeys) || !input.ReadUint8LengthPrefixed(&root) || int(ordinal) >= len(s.keyIDs) {
 		return false
 	}
-	prefix, isNamespace := protocol.CutNamespace(l.keyIDs[ordinal])
-	if _, overlaps := l.namespaces.FindOverlap(prefix); overlaps || !isNamespace || len(root) != 0 && len(root) != 32 {
+	prefix, isNamespace := protocol.CutNamespace(s.keyIDs[ordinal])
+	if _, overlaps := s.namespaces.FindOverlap(prefix); overlaps || !isNamespace || len(root) != 0 && len(root) != 32 {
 		return false
 	}
-	l.namespaces = l.namespaces.With(prefix, &Namespace{Prefix: prefix, MaxKeys: int(maxKeys), ordinal: int(ordinal)})
-	return len(root) == 0 || l.ActivateRoot(prefix, [32]byte(root)) == nil
+	s.namespaces = s.namespaces.With(prefix, &Namespace{Prefix: prefix, MaxKeys: int(maxKeys), ordinal: int(ordinal)})
+	return len(root) == 0 || s.ActivateRoot(prefix, [32]byte(root)) == nil
 }

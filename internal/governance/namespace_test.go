@@ -19,20 +19,20 @@ var (
 	merchantIDs              = []string{"m-1", "m-2", "m-3"}
 )
 
-// newNamespaceLedger is setUp with the submitter t, and the namespace m- with merchantIDs, which s is granted.
-func newNamespaceLedger(t testing.TB) *Ledger {
-	ledger := NewLedger(cluster.Genesis)
-	assert.RequireNoError(t, ledger.StartRules(protocol.BlockVersion5))
-	applyAt(t, ledger, startTime, append(slices.Clone(setUp), AddSubmitter("t", derivePublicKey("t")), CreateNamespace("m-", 9), GrantKeys("s", merchants))...)
-	assert.RequireNoError(t, ledger.ActivateRoot("m-", [32]byte(derivePublicKey("root"))))
+// newNamespaceState is setUp with the submitter t, and the namespace m- with merchantIDs, which s is granted.
+func newNamespaceState(t testing.TB) *State {
+	state := NewState(cluster.Genesis)
+	assert.RequireNoError(t, state.StartRules(protocol.BlockVersion5))
+	applyAt(t, state, startTime, append(slices.Clone(setUp), AddSubmitter("t", derivePublicKey("t")), CreateNamespace("m-", 9), GrantKeys("s", merchants))...)
+	assert.RequireNoError(t, state.ActivateRoot("m-", [32]byte(derivePublicKey("root"))))
 	for _, keyID := range merchantIDs {
-		ledger.AddDerivedKey(ledger.FindNamespace([]byte(keyID)), []byte(keyID), [32]byte{}, 0)
+		state.AddDerivedKey(state.FindNamespace([]byte(keyID)), []byte(keyID), [32]byte{}, 0)
 	}
-	return ledger
+	return state
 }
 
 func TestNamespaceOverlapsNothing(t *testing.T) {
-	ledger := newNamespaceLedger(t)
+	state := newNamespaceState(t)
 	for _, test := range []struct {
 		expected   string
 		operations []Operation
@@ -47,14 +47,14 @@ func TestNamespaceOverlapsNothing(t *testing.T) {
 		{"room for more than", []Operation{CreateNamespace("n-", MaxDerivedKeys-8)}},
 		{`key "m-1*" does not exist`, []Operation{FreezeKeys([]string{"m-1*"})}},
 	} {
-		assert.CheckErrorText(t, ledger.Apply(startTimeMS, approveAt(startTime, test.operations...)), test.expected)
+		assert.CheckErrorText(t, state.Apply(startTimeMS, approveAt(startTime, test.operations...)), test.expected)
 	}
 	for _, name := range []string{"m-*", "m-1"} {
-		applyAt(t, ledger, startTime, FreezeKeys([]string{name}))
-		_, err := ledger.ActivateKey(name, [32]byte{}, 0)
+		applyAt(t, state, startTime, FreezeKeys([]string{name}))
+		_, err := state.ActivateKey(name, [32]byte{}, 0)
 		assert.CheckErrorText(t, err, "no proposal created")
 	}
-	assert.CheckErrorText(t, ledger.ActivateRoot("m-", [32]byte(derivePublicKey("other"))), "has its root key already")
+	assert.CheckErrorText(t, state.ActivateRoot("m-", [32]byte(derivePublicKey("other"))), "has its root key already")
 }
 
 func TestMalformedNamespacesAreNoProposal(t *testing.T) {
@@ -73,8 +73,8 @@ func TestMalformedNamespacesAreNoProposal(t *testing.T) {
 }
 
 func TestOwnLimitsAreJudgedAgainstThoseThatApply(t *testing.T) {
-	ledger := newNamespaceLedger(t)
-	applyAt(t, ledger, startTime, SetLimits("", merchants, limitTo("EUR", 100)), SetLimits("", []string{"m-2"}, limitTo("EUR", 10)))
+	state := newNamespaceState(t)
+	applyAt(t, state, startTime, SetLimits("", merchants, limitTo("EUR", 100)), SetLimits("", []string{"m-2"}, limitTo("EUR", 10)))
 	for name, test := range map[string]struct {
 		quorum    int
 		operation Operation
@@ -87,7 +87,7 @@ func TestOwnLimitsAreJudgedAgainstThoseThatApply(t *testing.T) {
 		"a narrower default":         {3, SetLimits("", merchants, limitTo("EUR", 99))},
 		"a default in more currency": {5, SetLimits("", merchants, limitTo("USD", 1))},
 	} {
-		if quorum, err := ledger.PreviewProposal(startTimeMS, writeOnline(ledger, test.operation).Proposal); quorum != test.quorum {
+		if quorum, err := state.PreviewProposal(startTimeMS, writeOnline(state, test.operation).Proposal); quorum != test.quorum {
 			t.Errorf("%s: quorum is %d with error %v, expected %d", name, quorum, err, test.quorum)
 		}
 	}
@@ -105,21 +105,21 @@ func TestProposalUndoesNoLaterRestrictionOfANamespace(t *testing.T) {
 		"unfreeze of the namespace":      {UnfreezeKeys(merchants), FreezeKeys(merchants)},
 		"grant, withdrawal of one key":   {GrantKeys("s", merchants), WithdrawKeys("s", firstMerchant)},
 	} {
-		ledger := newNamespaceLedger(t)
-		applyAt(t, ledger, startTime, SetLimits("", merchants, limitTo("EUR", 100)))
-		widening := writeOnline(ledger, test.widening)
-		assert.RequireNoError(t, ledger.Apply(startTimeMS, writeOnline(ledger, test.restriction)))
-		if err := ledger.Apply(startTimeMS, widening); !errors.Is(err, ErrStale) {
+		state := newNamespaceState(t)
+		applyAt(t, state, startTime, SetLimits("", merchants, limitTo("EUR", 100)))
+		widening := writeOnline(state, test.widening)
+		assert.RequireNoError(t, state.Apply(startTimeMS, writeOnline(state, test.restriction)))
+		if err := state.Apply(startTimeMS, widening); !errors.Is(err, ErrStale) {
 			t.Errorf("%s: got error %v, expected a stale proposal", name, err)
 		}
-		assert.RequireNoError(t, ledger.Apply(startTimeMS, writeOnline(ledger, test.widening)))
+		assert.RequireNoError(t, state.Apply(startTimeMS, writeOnline(state, test.widening)))
 	}
 }
 
 // listAuthority returns each probe that submitterID may log: the creation of a key, and messages of each key with each set of approvals.
-func listAuthority(ledger *Ledger, submitterID string) (permitted []string) {
-	submitter := ledger.GetSubmitter(submitterID)
-	if _, err := ledger.AuthorizeCreation(submitter, []byte("m-new"), nil); err == nil {
+func listAuthority(state *State, submitterID string) (permitted []string) {
+	submitter := state.GetSubmitter(submitterID)
+	if _, err := state.AuthorizeCreation(submitter, []byte("m-new"), nil); err == nil {
 		permitted = append(permitted, "creation")
 	}
 	amounts := []receipt.Amount{{}}
@@ -129,12 +129,12 @@ func listAuthority(ledger *Ledger, submitterID string) (permitted []string) {
 		}
 	}
 	for _, keyID := range merchantIDs {
-		number, _ := ledger.FindActiveKey([]byte(keyID))
+		number, _ := state.FindActiveKey([]byte(keyID))
 		for _, amount := range amounts {
-			if ledger.AuthorizeEntry(receipt.TypeRequest, submitter, number, nil) != nil {
+			if state.AuthorizeEntry(receipt.TypeRequest, submitter, number, nil) != nil {
 				continue
 			}
-			for _, signers := range listSignerSets(new(ledger.getRules(number)), spender{table: ledger.table, number: number}, amount) {
+			for _, signers := range listSignerSets(new(state.getRules(number)), spender{table: state.table, number: number}, amount) {
 				permitted = append(permitted, fmt.Sprint(keyID, amount, signers))
 			}
 		}
@@ -159,20 +159,20 @@ func drawOperation(source *rand.Rand) Operation {
 func TestThreeApprovalsNeverWidenANamespace(t *testing.T) {
 	source, narrowedCount := rand.New(rand.NewPCG(45, 1)), 0
 	for range 100 {
-		ledger := newNamespaceLedger(t)
+		state := newNamespaceState(t)
 		for range 50 {
 			operations := []Operation{drawOperation(source), drawOperation(source), drawOperation(source)}[:1+source.IntN(3)]
-			proposal := proposeAt(startTime.Add(time.Hour/2), assert.RequireValue(ledger.AddPrecondition(operations))...)
-			before := [][]string{listAuthority(ledger, "s"), listAuthority(ledger, "t")}
-			if proposal.GetQuorum() == protocol.Quorum || ledger.Apply(startTimeMS, &ApprovedProposal{proposal, make([]Approval, protocol.WeakQuorum)}) != nil {
-				err := ledger.Apply(startTimeMS, &ApprovedProposal{proposal, make([]Approval, protocol.Quorum)})
+			proposal := proposeAt(startTime.Add(time.Hour/2), assert.RequireValue(state.AddPrecondition(operations))...)
+			before := [][]string{listAuthority(state, "s"), listAuthority(state, "t")}
+			if proposal.GetQuorum() == protocol.Quorum || state.Apply(startTimeMS, &ApprovedProposal{proposal, make([]Approval, protocol.WeakQuorum)}) != nil {
+				err := state.Apply(startTimeMS, &ApprovedProposal{proposal, make([]Approval, protocol.Quorum)})
 				if text := fmt.Sprint(err); !strings.Contains(text, "has no approvers of its own") && !strings.Contains(text, "has never been that of an approver") {
 					assert.RequireNoError(t, err)
 				}
 				continue
 			}
 			for i, submitterID := range []string{"s", "t"} {
-				after := listAuthority(ledger, submitterID)
+				after := listAuthority(state, submitterID)
 				if len(after) < len(before[i]) {
 					narrowedCount++
 				}
@@ -181,10 +181,10 @@ func TestThreeApprovalsNeverWidenANamespace(t *testing.T) {
 				}
 			}
 		}
-		replacement := assert.RequireValue(ledger.BuildReplacement("s", "u", derivePublicKey("u")))
-		expected := listAuthority(ledger, "s")
-		assert.RequireNoError(t, ledger.Apply(startTimeMS, writeOnline(ledger, replacement...)))
-		if actual := listAuthority(ledger, "u"); !slices.Equal(actual, expected) {
+		replacement := assert.RequireValue(state.BuildReplacement("s", "u", derivePublicKey("u")))
+		expected := listAuthority(state, "s")
+		assert.RequireNoError(t, state.Apply(startTimeMS, writeOnline(state, replacement...)))
+		if actual := listAuthority(state, "u"); !slices.Equal(actual, expected) {
 			t.Fatalf("the replacement may log %v, expected %v", actual, expected)
 		}
 	}

@@ -58,7 +58,7 @@ type kindSpec struct {
 
 // Adding authority takes a quorum. Removing it takes only enough operators to
 // include an honest one. set-limits, set-approver-limits and set-prefix can do either,
-// which the ledger judges when it applies them.
+// which the state judges when it applies them.
 var kindSpecs = map[Kind]kindSpec{
 	KindCreateKeys:      {name: "create-keys", quorum: protocol.Quorum, hasKeys: true},
 	KindAddSubmitter:    {name: "add-submitter", quorum: protocol.Quorum, hasSubmitter: true, hasPublicKey: true},

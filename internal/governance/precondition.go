@@ -19,8 +19,8 @@ var ErrStale = errors.New("a restriction that the proposal lifts or copies chang
 	"create a new proposal on a machine that reaches the parties' public URLs")
 
 // AddPrecondition returns operations with the precondition that the restrictions which
-// they can lift or copy are still those of l. It adds none if there is no such restriction.
-func (l *Ledger) AddPrecondition(operations []Operation) ([]Operation, error) {
+// they can lift or copy are still those of s. It adds none if there is no such restriction.
+func (s *State) AddPrecondition(operations []Operation) ([]Operation, error) {
 	expanded := slices.Clone(operations)
 	for i := range expanded {
 		var err error
@@ -28,7 +28,7 @@ func (l *Ledger) AddPrecondition(operations []Operation) ([]Operation, error) {
 			return nil, err
 		}
 	}
-	digest := l.hashRevisions(expanded)
+	digest := s.hashRevisions(expanded)
 	if digest == (protocol.Digest{}) {
 		return operations, nil
 	}

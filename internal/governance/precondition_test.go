@@ -25,18 +25,18 @@ func approveWithFastClocks(operations ...Operation) *ApprovedProposal {
 	return assert.RequireValue(VerifyApprovals(cluster.Genesis, proposal.Bytes, collectApprovals(proposal, protocol.Quorum)))
 }
 
-func writeOnline(ledger *Ledger, operations ...Operation) *ApprovedProposal {
-	return approveWithFastClocks(assert.RequireValue(ledger.AddPrecondition(operations))...)
+func writeOnline(state *State, operations ...Operation) *ApprovedProposal {
+	return approveWithFastClocks(assert.RequireValue(state.AddPrecondition(operations))...)
 }
 
-func restoreWithRules(t *testing.T, ledger *Ledger) *Ledger {
-	marshalRules := func(ledger *Ledger) []byte {
+func restoreWithRules(t *testing.T, state *State) *State {
+	marshalRules := func(state *State) []byte {
 		var builder cryptobyte.Builder
-		ledger.MarshalRules(&builder)
+		state.MarshalRules(&builder)
 		return builder.BytesOrPanic()
 	}
-	restored, input := restoreLedger(ledger), cryptobyte.String(marshalRules(ledger))
-	if !restored.ReadRules(&input) || !input.Empty() || !bytes.Equal(marshalRules(restored), marshalRules(ledger)) {
+	restored, input := restoreState(state), cryptobyte.String(marshalRules(state))
+	if !restored.ReadRules(&input) || !input.Empty() || !bytes.Equal(marshalRules(restored), marshalRules(state)) {
 		t.Fatal("the snapshot of the rules does not restore them")
 	}
 	return restored
@@ -45,16 +45,16 @@ func restoreWithRules(t *testing.T, ledger *Ledger) *Ledger {
 // All blocks of this test have the same time, so only the order in the log can decide.
 func TestProposalUndoesNoLaterRestriction(t *testing.T) {
 	list := func(operations ...Operation) []Operation { return operations }
-	replace := func(ledger *Ledger) []Operation {
-		return assert.RequireValue(ledger.BuildReplacement("s", "t", derivePublicKey("t")))
+	replace := func(state *State) []Operation {
+		return assert.RequireValue(state.BuildReplacement("s", "t", derivePublicKey("t")))
 	}
-	propose := func(operations ...Operation) func(*Ledger) []Operation {
-		return func(*Ledger) []Operation { return operations }
+	propose := func(operations ...Operation) func(*State) []Operation {
+		return func(*State) []Operation { return operations }
 	}
 	euros := list(SetLimits("", keyA, limitTo("EUR", 10)), SetLimits("s", nil, limitTo("EUR", 10)))
 	for name, test := range map[string]struct {
 		earlier     []Operation
-		buildTested func(*Ledger) []Operation
+		buildTested func(*State) []Operation
 		later       Operation
 		isStale     bool
 	}{
@@ -80,44 +80,44 @@ func TestProposalUndoesNoLaterRestriction(t *testing.T) {
 		"lower limit after a lower one":       {euros, propose(SetLimits("", keyA, limitTo("EUR", 1))), SetLimits("", keyA, limitTo("EUR", 5)), false},
 	} {
 		for _, earlierRules := range []uint8{protocol.BlockVersion3, protocol.BlockVersion4} {
-			ledger := NewLedger(cluster.Genesis)
-			assert.RequireNoError(t, ledger.StartRules(earlierRules))
-			applyAt(t, ledger, startTime, append(list(setUp...), test.earlier...)...)
+			state := NewState(cluster.Genesis)
+			assert.RequireNoError(t, state.StartRules(earlierRules))
+			applyAt(t, state, startTime, append(list(setUp...), test.earlier...)...)
 			if earlierRules < protocol.BlockVersion4 {
-				assert.RequireNoError(t, ledger.StartRules(protocol.BlockVersion4))
+				assert.RequireNoError(t, state.StartRules(protocol.BlockVersion4))
 			}
-			tested := writeOnline(ledger, test.buildTested(ledger)...)
-			ledger = restoreWithRules(t, ledger)
-			assert.RequireNoError(t, ledger.Apply(startTimeMS, writeOnline(ledger, test.later)))
-			ledger = restoreWithRules(t, ledger)
-			_, previewErr := ledger.PreviewProposal(startTimeMS, tested.Proposal)
-			err := ledger.Apply(startTimeMS, tested)
+			tested := writeOnline(state, test.buildTested(state)...)
+			state = restoreWithRules(t, state)
+			assert.RequireNoError(t, state.Apply(startTimeMS, writeOnline(state, test.later)))
+			state = restoreWithRules(t, state)
+			_, previewErr := state.PreviewProposal(startTimeMS, tested.Proposal)
+			err := state.Apply(startTimeMS, tested)
 			if test.isStale != errors.Is(err, ErrStale) || test.isStale != (err != nil) || test.isStale != (previewErr != nil) {
 				t.Errorf("%s, rules %d: error is %v and the preview's is %v, expected isStale %t", name, earlierRules, err, previewErr, test.isStale)
 			} else if test.isStale {
-				assert.RequireNoError(t, ledger.Apply(startTimeMS, writeOnline(ledger, test.buildTested(ledger)...)))
+				assert.RequireNoError(t, state.Apply(startTimeMS, writeOnline(state, test.buildTested(state)...)))
 			}
 		}
 	}
 }
 
 func TestOnlyRestrictionsCanBeWrittenOffline(t *testing.T) {
-	ledger := NewLedger(cluster.Genesis)
-	assert.RequireNoError(t, ledger.StartRules(protocol.BlockVersion4))
-	applyAt(t, ledger, startTime, setUp...)
+	state := NewState(cluster.Genesis)
+	assert.RequireNoError(t, state.StartRules(protocol.BlockVersion4))
+	applyAt(t, state, startTime, setUp...)
 	for _, maxAmount := range []uint64{10, 5} {
-		applyAt(t, ledger, startTime, FreezeKeys(keyA), WithdrawKeys("s", keyA), SetPrefix("s", "eu-"), SetLimits("", keyA, limitTo("EUR", maxAmount)))
+		applyAt(t, state, startTime, FreezeKeys(keyA), WithdrawKeys("s", keyA), SetPrefix("s", "eu-"), SetLimits("", keyA, limitTo("EUR", maxAmount)))
 	}
 	for _, operation := range []Operation{UnfreezeKeys(keyA), GrantKeys("s", keyA), SetPrefix("s", ""), SetLimits("", keyA, limitTo("EUR", 6)), RemoveLimits("", keyA)} {
-		if err := ledger.Apply(startTimeMS, approveWithFastClocks(operation)); !errors.Is(err, ErrStale) {
+		if err := state.Apply(startTimeMS, approveWithFastClocks(operation)); !errors.Is(err, ErrStale) {
 			t.Errorf("%s without a precondition: error is %v, expected ErrStale", operation.Kind, err)
 		}
 	}
 }
 
 func TestPreconditionIsNotRequiredBeforeVersion4(t *testing.T) {
-	ledger := newVersion3Ledger(t)
-	applyAt(t, ledger, startTime, append(setUp[:len(setUp):len(setUp)], FreezeKeys(keyA))...)
-	assert.CheckErrorText(t, ledger.Apply(startTimeMS, writeOnline(ledger, UnfreezeKeys(keyA))), "needs block version 4")
-	assert.RequireNoError(t, ledger.Apply(startTimeMS, approveWithFastClocks(UnfreezeKeys(keyA))))
+	state := newVersion3State(t)
+	applyAt(t, state, startTime, append(setUp[:len(setUp):len(setUp)], FreezeKeys(keyA))...)
+	assert.CheckErrorText(t, state.Apply(startTimeMS, writeOnline(state, UnfreezeKeys(keyA))), "needs block version 4")
+	assert.RequireNoError(t, state.Apply(startTimeMS, approveWithFastClocks(UnfreezeKeys(keyA))))
 }

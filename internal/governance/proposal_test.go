@@ -172,7 +172,7 @@ func FuzzParseProposal(f *testing.F) {
 		if again := proposeAt(startTime, proposal.Operations...); !bytes.Equal(again.Bytes[operationsOffset:], data[operationsOffset:]) {
 			t.Fatalf("operations have two encodings: %x and %x", data, again.Bytes)
 		}
-		_ = NewLedger(cluster.Genesis).Apply(proposal.CreatedMS, &ApprovedProposal{Proposal: proposal})
+		_ = NewState(cluster.Genesis).Apply(proposal.CreatedMS, &ApprovedProposal{Proposal: proposal})
 	})
 }
 

@@ -8,13 +8,13 @@ import (
 // BuildReplacement returns the operations that revoke the submitter oldID, if it is
 // not revoked yet, and give its grants, limits, approvers and prefix to the new submitter newID.
 // The new submitter's daily totals start at zero.
-func (l *Ledger) BuildReplacement(oldID, newID string, key ed25519.PublicKey) ([]Operation, error) {
-	old := l.submitters[oldID]
+func (s *State) BuildReplacement(oldID, newID string, key ed25519.PublicKey) ([]Operation, error) {
+	old := s.submitters[oldID]
 	if old == nil {
 		return nil, fmt.Errorf("submitter %q does not exist", oldID)
 	}
 	operations := []Operation{RevokeSubmitter(oldID), AddSubmitter(newID, key)}
-	granted, withdrawn := l.listGrants(old)
+	granted, withdrawn := s.listGrants(old)
 	if len(granted) > 0 {
 		operations = append(operations, GrantKeys(newID, granted))
 	}

@@ -24,7 +24,7 @@ func NewSelfRevocation(membership *protocol.Membership, now time.Time, submitter
 }
 
 // verifySelfRevocation checks that the public key in the proposal's only operation
-// signed it. Ledger.CheckSelfRevocation ties that key to the submitter.
+// signed it. State.CheckSelfRevocation ties that key to the submitter.
 func verifySelfRevocation(membership *protocol.Membership, data []byte, approval Approval) (*ApprovedProposal, error) {
 	// Anybody can send this input, so its size must rule out key ranges before it is parsed.
 	const sizeWithoutID = proposalHeaderSize + 1 + 1 + 1 + ed25519.PublicKeySize + 3
@@ -49,15 +49,15 @@ func (p *ApprovedProposal) IsSelfRevocation() bool { return len(p.approvals) == 
 
 // CheckSelfRevocation returns an error if proposal is a self-revocation that the
 // current key of an unrevoked submitter did not sign.
-func (l *Ledger) CheckSelfRevocation(proposal *ApprovedProposal) error {
+func (s *State) CheckSelfRevocation(proposal *ApprovedProposal) error {
 	if !proposal.IsSelfRevocation() {
 		return nil
 	}
 	operation := &proposal.Operations[0]
-	switch submitter := l.submitters[operation.SubmitterID]; {
+	switch submitter := s.submitters[operation.SubmitterID]; {
 	case submitter == nil || !submitter.PublicKey.Equal(operation.PublicKey):
 		return fmt.Errorf("revocation is not signed by the current key of submitter %q", operation.SubmitterID)
-	case submitter.Revoked && !l.applied[proposal.Digest]:
+	case submitter.Revoked && !s.applied[proposal.Digest]:
 		return fmt.Errorf("submitter %q is already revoked", operation.SubmitterID)
 	}
 	return nil

@@ -13,7 +13,7 @@ func MarshalRulesEntry(timestampMS uint64, blockVersion uint8) []byte {
 }
 
 // CheckKnownRules returns an error that wraps a *protocol.UnknownRulesError if entry starts rules
-// that this program lacks. It is for readers that do not apply every proposal to a Ledger.
+// that this program lacks. It is for readers that do not apply every proposal to a State.
 func CheckKnownRules(entry []byte) error {
 	if len(entry) <= receipt.EntryHeaderSize || entry[0] != receipt.TypeRules {
 		return nil
@@ -29,33 +29,33 @@ func checkKnownVersion(blockVersion uint8) error {
 }
 
 // GetRulesVersion returns the block version of the last rules entry, or 0 before the first.
-func (l *Ledger) GetRulesVersion() uint8 { return l.rulesVersion }
+func (s *State) GetRulesVersion() uint8 { return s.rulesVersion }
 
 // StartRules applies a rules entry with blockVersion.
-func (l *Ledger) StartRules(blockVersion uint8) error {
+func (s *State) StartRules(blockVersion uint8) error {
 	if err := checkKnownVersion(blockVersion); err != nil {
 		return err
 	}
-	if blockVersion < protocol.BlockVersion3 || blockVersion <= l.rulesVersion {
-		return fmt.Errorf("rules entry has block version %d, expected one above %d", blockVersion, max(l.rulesVersion, protocol.BlockVersion2))
+	if blockVersion < protocol.BlockVersion3 || blockVersion <= s.rulesVersion {
+		return fmt.Errorf("rules entry has block version %d, expected one above %d", blockVersion, max(s.rulesVersion, protocol.BlockVersion2))
 	}
-	if l.rulesVersion < protocol.BlockVersion4 && blockVersion >= protocol.BlockVersion4 {
-		l.initializeLimitsRevisions()
+	if s.rulesVersion < protocol.BlockVersion4 && blockVersion >= protocol.BlockVersion4 {
+		s.initializeLimitsRevisions()
 	}
-	l.rulesVersion = blockVersion
+	s.rulesVersion = blockVersion
 	return nil
 }
 
 // CheckKinds returns an error if proposal has a kind of operation, or a namespace, that the current
 // rules lack. Under those rules, it is a proposal that cannot be parsed.
-func (l *Ledger) CheckKinds(proposal *Proposal) error {
+func (s *State) CheckKinds(proposal *Proposal) error {
 	for i := range proposal.Operations {
 		spec := kindSpecs[proposal.Operations[i].Kind]
 		blockVersion := max(spec.firstRules, proposal.ActivatedVersion)
 		if proposal.Operations[i].namesNamespace() {
 			blockVersion = kindSpecs[KindCreateNamespace].firstRules
 		}
-		if blockVersion > l.rulesVersion {
+		if blockVersion > s.rulesVersion {
 			return fmt.Errorf("operation %d (%s) needs block version %d, which the cluster has not reached", i+1, spec.name, blockVersion)
 		}
 	}

@@ -57,18 +57,18 @@ func (s spender) listBuckets(currency receipt.Currency) []keytable.Bucket {
 }
 
 // clearSpending forgets the spending of each independent key and submitter whose limits operations remove.
-func (l *Ledger) clearSpending(operations []Operation) {
+func (s *State) clearSpending(operations []Operation) {
 	for i := range operations {
 		operation := &operations[i]
 		if operation.Kind != KindRemoveLimits {
 			continue
 		}
-		if number, found := l.submitterTable.Find([]byte(operation.SubmitterID)); found {
-			l.submitterTable.ClearSpending(number)
+		if number, found := s.submitterTable.Find([]byte(operation.SubmitterID)); found {
+			s.submitterTable.ClearSpending(number)
 		}
 		for _, keyID := range operation.keyIDs {
-			if number, found := l.table.Find([]byte(keyID)); found && l.table.Get(number).Namespace == 0 {
-				l.table.ClearSpending(number)
+			if number, found := s.table.Find([]byte(keyID)); found && s.table.Get(number).Namespace == 0 {
+				s.table.ClearSpending(number)
 			}
 		}
 	}
@@ -94,33 +94,33 @@ func addSubmitterSpending(table *keytable.Table, id string, spending []pastSpend
 
 // CanonicalizeTables makes the pages of the tables the same at all replicas, whichever snapshot
 // without pages each has restored. It runs once, at the start of block version 5.
-func (l *Ledger) CanonicalizeTables(timestampMS uint64) {
+func (s *State) CanonicalizeTables(timestampMS uint64) {
 	sorted := keytable.New()
-	for _, id := range slices.Sorted(maps.Keys(l.submitters)) {
+	for _, id := range slices.Sorted(maps.Keys(s.submitters)) {
 		var spending []pastSpending
-		for _, limit := range l.submitters[id].limits {
-			for _, bucket := range findSpender(l.submitterTable, id).listBuckets(limit.Currency) {
+		for _, limit := range s.submitters[id].limits {
+			for _, bucket := range findSpender(s.submitterTable, id).listBuckets(limit.Currency) {
 				spending = append(spending, pastSpending{limit.Currency, bucket})
 			}
 		}
 		addSubmitterSpending(sorted, id, spending)
 	}
-	l.submitterTable = sorted
-	l.submitterTable.Canonicalize(timestampMS)
-	l.table.Canonicalize(timestampMS)
+	s.submitterTable = sorted
+	s.submitterTable.Canonicalize(timestampMS)
+	s.table.Canonicalize(timestampMS)
 }
 
 // CaptureTables returns what MarshalPermissions leaves out. CanonicalizeTables must have run.
-func (l *Ledger) CaptureTables() (keys, submitters paged.Snapshot) {
-	return l.table.Capture(), l.submitterTable.Capture()
+func (s *State) CaptureTables() (keys, submitters paged.Snapshot) {
+	return s.table.Capture(), s.submitterTable.Capture()
 }
 
 // RestoreTables reverses CaptureTables, and replaces the result of GetKeyTable.
-func (l *Ledger) RestoreTables(keys, submitters paged.Snapshot) (err error) {
-	if l.table, err = keytable.Restore(keys); err != nil {
+func (s *State) RestoreTables(keys, submitters paged.Snapshot) (err error) {
+	if s.table, err = keytable.Restore(keys); err != nil {
 		return fmt.Errorf("restore the keys: %w", err)
 	}
-	if l.submitterTable, err = keytable.Restore(submitters); err != nil {
+	if s.submitterTable, err = keytable.Restore(submitters); err != nil {
 		return fmt.Errorf("restore the spending of the submitters: %w", err)
 	}
 	return nil

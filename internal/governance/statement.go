@@ -16,7 +16,7 @@ type PublicState struct {
 	Secrets      Secrets `json:"secrets"`
 }
 
-// Revision changes whenever the PublicState of a ledger does.
+// Revision changes whenever the PublicState of a state does.
 type Revision struct {
 	proposalCount, rootCount int
 	epoch                    uint32
@@ -26,24 +26,24 @@ type Revision struct {
 // Permissions is the result of the proposals at one moment. It is immutable, so reading it delays no block.
 type Permissions struct {
 	Revision Revision
-	// ledger has no active keys.
-	ledger *Ledger
+	// state has no active keys.
+	state *State
 }
 
 // GetPermissions copies nothing, because each change replaces what it changes.
-func (l *Ledger) GetPermissions() Permissions {
-	revision := Revision{proposalCount: len(l.applied), epoch: l.membership.Epoch, rulesVersion: l.rulesVersion}
-	for _, namespace := range l.namespaces.IterateAll() {
+func (s *State) GetPermissions() Permissions {
+	revision := Revision{proposalCount: len(s.applied), epoch: s.membership.Epoch, rulesVersion: s.rulesVersion}
+	for _, namespace := range s.namespaces.IterateAll() {
 		if namespace.Root != nil {
 			revision.rootCount++
 		}
 	}
-	return Permissions{revision, &Ledger{membership: l.membership, permissions: l.permissions, rulesVersion: l.rulesVersion}}
+	return Permissions{revision, &State{membership: s.membership, permissions: s.permissions, rulesVersion: s.rulesVersion}}
 }
 
 // BuildState takes time in proportion to the keys times the submitters.
 func (p Permissions) BuildState() *PublicState {
-	return &PublicState{p.ledger.GetRulesVersion(), p.ledger.BuildListing(), p.ledger.ListSecrets()}
+	return &PublicState{p.state.GetRulesVersion(), p.state.BuildListing(), p.state.ListSecrets()}
 }
 
 // A StateView is the value of the parameter view in GET /proposals/<size>. It names the type of a Statement's State.
@@ -52,10 +52,10 @@ type StateView string
 // The views whose answer is a Statement.
 const (
 	PublicStateView StateView = "state"
-	LedgerStateView StateView = "ledger"
+	FullStateView   StateView = "full"
 )
 
-// Statement is one party's PublicState or LedgerState. It results from all entries below some size, and may result
+// Statement is one party's PublicState or FullState. It results from all entries below some size, and may result
 // from later ones too.
 type Statement struct {
 	State json.RawMessage `json:"state"`

@@ -24,17 +24,17 @@ func approveChange(operation Operation) (*ApprovedProposal, error) {
 	return &ApprovedProposal{Proposal: proposal, approvals: make([]Approval, protocol.Quorum)}, err
 }
 
-func applyChange(ledger *Ledger, operation Operation) error {
+func applyChange(state *State, operation Operation) error {
 	proposal, err := approveChange(operation)
 	if err != nil {
 		return err
 	}
-	return ledger.Apply(startTimeMS, proposal)
+	return state.Apply(startTimeMS, proposal)
 }
 
-func switchEpoch(t *testing.T, ledger *Ledger) {
-	number := uint64(ledger.pending.Epoch)
-	assert.RequireNoError(t, ledger.SwitchEpoch(ledger.pending.MarshalEpochEntry(startTimeMS, protocol.Switch{Height: number, TreeSize: number})))
+func switchEpoch(t *testing.T, state *State) {
+	number := uint64(state.pending.Epoch)
+	assert.RequireNoError(t, state.SwitchEpoch(state.pending.MarshalEpochEntry(startTimeMS, protocol.Switch{Height: number, TreeSize: number})))
 }
 
 // refreshParties returns current with new signer keys that depend only on label.
@@ -54,9 +54,9 @@ func moveParties(parties protocol.Parties, label string, moved ...protocol.Party
 }
 
 func TestChangeAffectsOneOrTwoParties(t *testing.T) {
-	ledger := newVersion3Ledger(t)
+	state := newVersion3State(t)
 	for epoch := range 2 {
-		current, label := ledger.GetMembership(), fmt.Sprint("epoch", epoch)
+		current, label := state.GetMembership(), fmt.Sprint("epoch", epoch)
 		replacement := moveParties(*refreshParties(current, label), label, 1, 2)
 		replacement[2].ReplicaKey = derivePublicKey(label)
 		for expected, parties := range map[string]*protocol.Parties{
@@ -64,40 +64,40 @@ func TestChangeAffectsOneOrTwoParties(t *testing.T) {
 			"party-4, party-5, party-6 change": moveParties(current.Parties, label, 4, 5, 6),
 			"party-1, party-2, party-3 change": replacement,
 		} {
-			assert.CheckErrorText(t, applyChange(ledger, ChangeMembers(current, parties)), expected)
+			assert.CheckErrorText(t, applyChange(state, ChangeMembers(current, parties)), expected)
 		}
 		understated := ChangeMembers(current, moveParties(current.Parties, label, 4, 5, 6))
 		understated.MovedParties = protocol.NewPartySet(4)
 		_, err := proposeAt(startTime, understated).ListSuccessors(current)
 		assert.CheckErrorText(t, err, "but the operation names")
 		if epoch > 0 {
-			assert.CheckErrorText(t, applyChange(ledger, understated), "but the operation names")
+			assert.CheckErrorText(t, applyChange(state, understated), "but the operation names")
 		}
-		assert.RequireNoError(t, applyChange(ledger, ChangeMembers(current, moveParties(current.Parties, label, 4, 5))))
-		switchEpoch(t, ledger)
+		assert.RequireNoError(t, applyChange(state, ChangeMembers(current, moveParties(current.Parties, label, 4, 5))))
+		switchEpoch(t, state)
 	}
 }
 
 func TestSecretIsRetiredOnlyIfItCannotReturn(t *testing.T) {
-	ledger, genesis := newVersion3Ledger(t), cluster.Genesis
+	state, genesis := newVersion3State(t), cluster.Genesis
 	abandoned, accepted := refreshParties(genesis, "abandoned"), refreshParties(genesis, "accepted")
 	checkStates := func(step string, expected ...KeyState) {
 		t.Helper()
 		for i, key := range [][]byte{genesis.Parties[2].SignerKey, abandoned[2].SignerKey, accepted[2].SignerKey, genesis.Parties[2].ReplicaKey} {
-			if state, _ := ledger.ClassifyKeys([][]byte{key}); state != expected[i] {
-				t.Errorf("after %s, key %d is %q, expected %q", step, i, state, expected[i])
+			if keyState, _ := state.ClassifyKeys([][]byte{key}); keyState != expected[i] {
+				t.Errorf("after %s, key %d is %q, expected %q", step, i, keyState, expected[i])
 			}
 		}
 	}
 	checkStates("the genesis", KeyCurrent, "", "", KeyCurrent)
-	assert.RequireNoError(t, applyChange(ledger, ChangeMembers(genesis, abandoned)))
+	assert.RequireNoError(t, applyChange(state, ChangeMembers(genesis, abandoned)))
 	checkStates("the approval", KeyCurrent, KeyPending, "", KeyCurrent)
-	assert.RequireNoError(t, applyChange(ledger, ChangeMembers(genesis, moveParties(genesis.Parties, "new", 1))))
-	switchEpoch(t, ledger)
+	assert.RequireNoError(t, applyChange(state, ChangeMembers(genesis, moveParties(genesis.Parties, "new", 1))))
+	switchEpoch(t, state)
 	checkStates("a move that replaced the refresh", KeyCurrent, KeyRetired, "", KeyCurrent)
-	assert.RequireNoError(t, applyChange(ledger, ChangeMembers(ledger.GetMembership(), accepted)))
+	assert.RequireNoError(t, applyChange(state, ChangeMembers(state.GetMembership(), accepted)))
 	checkStates("the second approval", KeyCurrent, KeyRetired, KeyPending, KeyCurrent)
-	switchEpoch(t, ledger)
+	switchEpoch(t, state)
 	checkStates("the refresh", KeyRetired, KeyRetired, KeyCurrent, KeyCurrent)
 }
 
@@ -113,7 +113,7 @@ func getKeyID(key ed25519.PrivateKey) string {
 }
 
 // TestFollowersAcceptWhatGovernanceAccepts draws sequences of memberships with hostile keys and
-// addresses. Each that the ledger accepts must pass through both kinds of follower, and its
+// addresses. Each that the state accepts must pass through both kinds of follower, and its
 // checkpoints must verify.
 func TestFollowersAcceptWhatGovernanceAccepts(t *testing.T) {
 	var colliding []ed25519.PrivateKey
@@ -141,7 +141,7 @@ func TestFollowersAcceptWhatGovernanceAccepts(t *testing.T) {
 		rapid.SampledFrom([]string{"", "#", "#custody-epoch", "quorum", "a b", "a\u00a0b", strings.Repeat("x", 255)}))
 	hostileCount := 0
 	rapid.Check(t, func(r *rapid.T) {
-		ledger, proven := newVersion3Ledger(t), cluster.Genesis
+		state, proven := newVersion3State(t), cluster.Genesis
 		policy := assert.RequireValue(receipt.ParsePolicy(cosign.FormatPolicy(proven, protocoltest.GetPublicKey(logKey))))
 		for step := range 5 {
 			parties := new(proven.Parties)
@@ -161,7 +161,7 @@ func TestFollowersAcceptWhatGovernanceAccepts(t *testing.T) {
 					privateKeys[string(party.CosignerKey)] = key
 				}
 			}
-			if applyChange(ledger, ChangeMembers(proven, parties)) != nil {
+			if applyChange(state, ChangeMembers(proven, parties)) != nil {
 				continue
 			}
 			if !parties[6].CosignerKey.Equal(proven.Parties[6].CosignerKey) {
@@ -169,8 +169,8 @@ func TestFollowersAcceptWhatGovernanceAccepts(t *testing.T) {
 			}
 			// In a tree of 2^n + 1 entries, the last one's proof is a single hash.
 			size := uint64(2)<<proven.Epoch + 1
-			entry := ledger.pending.MarshalEpochEntry(startTimeMS, protocol.Switch{Height: size, TreeSize: size})
-			assert.RequireNoError(t, ledger.SwitchEpoch(entry))
+			entry := state.pending.MarshalEpochEntry(startTimeMS, protocol.Switch{Height: size, TreeSize: size})
+			assert.RequireNoError(t, state.SwitchEpoch(entry))
 			note := signNote(proven, size, receipt.HashChildren([32]byte{}, receipt.HashLeaf(entry)))
 			proof := epochs.Proof{Entry: entry, Proof: receipt.Proof{Index: size - 1, Hashes: make([][32]byte, 1), Checkpoint: note}}
 			var err error
@@ -188,6 +188,6 @@ func TestFollowersAcceptWhatGovernanceAccepts(t *testing.T) {
 		}
 	})
 	if hostileCount == 0 {
-		t.Error("the ledger accepted no hostile cosigner key, so the followers saw none")
+		t.Error("the governance state accepted no hostile cosigner key, so the followers saw none")
 	}
 }

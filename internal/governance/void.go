@@ -43,10 +43,10 @@ func (v Voids) FindVoid(entry *receipt.RequestEntry) *Void {
 }
 
 // ListVoids returns the voids, ordered by submitter ID. The result is never nil.
-func (l *Ledger) ListVoids() Voids {
+func (s *State) ListVoids() Voids {
 	voids := Voids{}
-	for _, id := range slices.Sorted(maps.Keys(l.submitters)) {
-		if void := l.submitters[id].void; void != nil {
+	for _, id := range slices.Sorted(maps.Keys(s.submitters)) {
+		if void := s.submitters[id].void; void != nil {
 			voids = append(voids, *void)
 		}
 	}

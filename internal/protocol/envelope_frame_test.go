@@ -242,7 +242,7 @@ func TestEveryPayoutVersionIsPacked(t *testing.T) {
 	}
 }
 
-func TestDamagedPayoutsSurviveTheirFrame(t *testing.T) {
+func TestCorruptPayoutsSurviveTheirFrame(t *testing.T) {
 	for _, message := range append(payoutMessages, privateMessage) {
 		var requests []testRequest
 		for offset := range len(message) {

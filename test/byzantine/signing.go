@@ -44,8 +44,8 @@ func (p *Proxy) rewriteSignerResponse(l *link, response *wire.ClientResponse) bo
 type signingLink struct {
 	*Proxy
 	*link
-	ledger     jobLedger
-	isDraining atomic.Bool
+	governanceState jobGovernanceState
+	isDraining      atomic.Bool
 }
 
 func (s *signingLink) rewriteRequest(request *wire.ClientRequest) bool {
@@ -53,11 +53,11 @@ func (s *signingLink) rewriteRequest(request *wire.ClientRequest) bool {
 	switch {
 	case job == nil:
 	case s.recordAction(ReplayCommitments):
-		s.ledger.addReplayedSession(job.SessionId)
+		s.governanceState.addReplayedSession(job.SessionId)
 		s.outer.Send(request)
 		job.SigningPackage = forgePackage(len(job.SigningPackage))
 	case job.Checkpoint != nil && s.recordAction(RequestUnlogged): // Another proxy's DrainPools jobs have no checkpoint.
-		s.ledger.addForgedSession(job.SessionId)
+		s.governanceState.addForgedSession(job.SessionId)
 		s.forgeCheckpoint(job.Checkpoint, job.SessionId%2 == 0)
 	case s.isEnabled(DrainPools) && !s.isDraining.Load():
 		// The pool's next announcement can be many seconds away, while a new connection gets one at once.
@@ -68,7 +68,7 @@ func (s *signingLink) rewriteRequest(request *wire.ClientRequest) bool {
 
 func (s *signingLink) observeResponse(response *wire.ClientResponse) bool {
 	if result := response.GetResult(); result != nil {
-		s.ledger.classifyResult(&s.Behaviors, result)
+		s.governanceState.classifyResult(&s.Behaviors, result)
 	}
 	// The replica's own jobs then overdraw the pool, so it also reconnects without pause.
 	if announced := response.GetCommitments(); announced != nil && s.recordAction(DrainPools) {
@@ -91,16 +91,16 @@ func forgePackage(size int) []byte {
 	return slices.Repeat(identity[:], size/curve.AffineSize)
 }
 
-// jobLedger holds the session IDs of one connection's illegitimate jobs.
-type jobLedger struct {
+// jobGovernanceState holds the session IDs of one connection's illegitimate jobs.
+type jobGovernanceState struct {
 	// replayed maps a session, whose jobs all name one nonce, to whether one has a share.
 	forged, replayed sync.Map
 }
 
-func (l *jobLedger) addForgedSession(id uint64)   { l.forged.Store(id, true) }
-func (l *jobLedger) addReplayedSession(id uint64) { l.replayed.Store(id, false) }
+func (l *jobGovernanceState) addForgedSession(id uint64)   { l.forged.Store(id, true) }
+func (l *jobGovernanceState) addReplayedSession(id uint64) { l.replayed.Store(id, false) }
 
-func (l *jobLedger) classifyResult(behaviors *Behaviors, result *wire.JobResult) {
+func (l *jobGovernanceState) classifyResult(behaviors *Behaviors, result *wire.JobResult) {
 	_, isForged := l.forged.LoadAndDelete(result.SessionId)
 	_, isReplayed := l.replayed.Load(result.SessionId)
 	switch hasShares := len(result.Shares) > 0; {

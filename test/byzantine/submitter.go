@@ -47,9 +47,9 @@ type Submitter struct {
 }
 
 type submitterLink struct {
-	party  protocol.PartyID
-	conn   *transport.Conn
-	ledger jobLedger
+	party           protocol.PartyID
+	conn            *transport.Conn
+	governanceState jobGovernanceState
 	// The pool's nonces from nextSequence up to endSequence are announced and unused.
 	poolID, nextSequence, endSequence uint64
 }
@@ -115,7 +115,7 @@ func (s *Submitter) serveConnection(id protocol.PartyID, conn *transport.Conn) {
 		case *wire.ClientResponse_ClosedPool:
 			return
 		case *wire.ClientResponse_Result:
-			l.ledger.classifyResult(&s.Behaviors, body.Result)
+			l.governanceState.classifyResult(&s.Behaviors, body.Result)
 		case *wire.ClientResponse_Outcome:
 			s.countEvent(OrderedEnvelope)
 		}
@@ -166,7 +166,7 @@ func (s *Submitter) replayCommitments() {
 	}
 	s.submitEnvelope(protocol.AllParties, signEnvelope(builder, s.Genesis, s.Key), func(l *submitterLink) {
 		if job := s.newJob(l, s.lastCallID, 1); job != nil {
-			l.ledger.addReplayedSession(job.SessionId)
+			l.governanceState.addReplayedSession(job.SessionId)
 			for job.Positions[0] = range uint32(replayCount) {
 				l.conn.Send(newJobRequest(job))
 			}
@@ -192,7 +192,7 @@ func (s *Submitter) sendUnloggedPackages(isUnsigned bool) {
 func (s *Submitter) requestForgedShares(envelope []byte, requestCount int) {
 	s.submitEnvelope(protocol.AllParties, envelope, func(l *submitterLink) {
 		if job := s.newJob(l, s.lastCallID, requestCount); job != nil {
-			l.ledger.addForgedSession(job.SessionId)
+			l.governanceState.addForgedSession(job.SessionId)
 			l.conn.Send(newJobRequest(job))
 		}
 	})

@@ -39,7 +39,7 @@ func createProposalAfter(t *testing.T, running *cluster.Cluster, knownIndex uint
 	ctx, cancel := context.WithTimeout(t.Context(), cluster.Timeout)
 	defer cancel()
 	cluster.RequireNoError(t, submit.WaitForPublication(ctx, running.Genesis, knownIndex))
-	ledger, err := submit.FetchLedger(ctx, running.Genesis)
+	ledger, err := submit.FetchGovernanceState(ctx, running.Genesis)
 	cluster.RequireNoError(t, err)
 	operations, err = ledger.AddPrecondition(operations)
 	cluster.RequireNoError(t, err)

@@ -93,7 +93,7 @@ func (h *joinerHistory) checkJoiner(t *testing.T, firstNumber uint64, restore fu
 		t.Fatalf("the joiner's lookup of an unused ID returned %v, expected status 503", err)
 	}
 	h.CheckLogged(t, protocol.NewPartySet(syncingParty), h.receipts)
-	if report := fetchReport(t, party); !report.Storage.IsJoiner || report.Complete || report.Storage.DamagedRangeCount > 0 {
+	if report := fetchReport(t, party); !report.Storage.IsJoiner || report.Complete || report.Storage.CorruptRangeCount > 0 {
 		t.Fatalf("the party has the status %+v, expected a joiner without damage", report.Storage)
 	}
 

@@ -62,7 +62,7 @@ func (fixedSource) FindNamespace(string) (logserver.Namespace, bool) {
 }
 
 func (fixedSource) GetPermissions() governance.Permissions {
-	return governance.NewLedger(new(protocol.Membership)).GetPermissions()
+	return governance.NewState(new(protocol.Membership)).GetPermissions()
 }
 
 func (fixedSource) SignSizeStatement(cosign.Challenge) cosign.SizeStatement {

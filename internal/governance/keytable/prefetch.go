@@ -7,7 +7,7 @@ package keytable
 // prefetchBatchSize keeps a batch of keys within the first level of the cache.
 const prefetchBatchSize = 128
 
-// Prefetch loads what a payout needs of each key, which may be Absent. The ledger needs its ID
+// Prefetch loads what a payout needs of each key, which may be Absent. The state needs its ID
 // as soon as any derived key has a restriction of its own.
 func (t *Table) Prefetch(numbers []Number) {
 	t.prefetchWindows(numbers)

@@ -103,7 +103,7 @@ func (c *Cluster) describePlannedWork() string {
 // isOnlyFetching reports whether a party has rejoined, and fetches old data in the background.
 func isOnlyFetching(report *status.Report) bool {
 	isFetching := report.Storage.IsJoiner || report.Storage.MissingBlockCount > 0
-	return isFetching && report.Ready && report.Recovery == status.RecoveryRejoined && report.Storage.DamagedRangeCount == 0
+	return isFetching && report.Ready && report.Recovery == status.RecoveryRejoined && report.Storage.CorruptRangeCount == 0
 }
 
 // getHeight returns the third-highest reported height, which two Byzantine parties cannot
@@ -207,7 +207,7 @@ func (c *Cluster) describeStores() (lines []string) {
 		if problem := archiveProblems[party.Report.Storage.Archive]; problem != "" {
 			lines = append(lines, fmt.Sprintf("%s: %s", party.Party, problem))
 		}
-		if count := party.Report.Storage.DamagedRangeCount; count > 0 {
+		if count := party.Report.Storage.CorruptRangeCount; count > 0 {
 			lines = append(lines, fmt.Sprintf("%s: damaged ranges to repair: %d", party.Party, count))
 		}
 	}

@@ -53,7 +53,7 @@ func classifyByEpochs(ctx context.Context, policy *receipt.Policy, latest *proto
 			return "", "", err
 		}
 	}
-	if state, explanation = governance.NewLedger(latest).ClassifyKeys(publicKeys); state != governance.KeyCurrent {
+	if state, explanation = governance.NewState(latest).ClassifyKeys(publicKeys); state != governance.KeyCurrent {
 		return state, explanation, nil // A retired key never returns.
 	}
 	if latest.Parties[0].Address != "" {
@@ -64,6 +64,6 @@ func classifyByEpochs(ctx context.Context, policy *receipt.Policy, latest *proto
 	if err != nil {
 		return "", "", err
 	}
-	state, explanation = governance.NewLedger(latest).ClassifyKeys(publicKeys)
+	state, explanation = governance.NewState(latest).ClassifyKeys(publicKeys)
 	return state, explanation, nil
 }

@@ -77,8 +77,8 @@ func TestGenesisNeedsEachPartyOnceAndOneOrigin(t *testing.T) {
 	assert.CheckErrorText(t, err, "no descriptor describes party-7")
 	_, err = BuildGenesis(append(descriptors[1:], descriptors[1]))
 	assert.CheckErrorText(t, err, "two descriptors describe party-6")
-	_, foreign := createParty(t, "other/log", 7)
-	_, err = BuildGenesis(append(descriptors[1:], foreign))
+	_, mismatched := createParty(t, "other/log", 7)
+	_, err = BuildGenesis(append(descriptors[1:], mismatched))
 	assert.CheckErrorText(t, err, `party-7 has origin "other/log"`)
 }
 

@@ -30,7 +30,7 @@ func CheckLimits(ctx context.Context, store *storage.Store) (skippedCount uint64
 	}}
 	var approvals approvalReader
 	checker.ReadApprovals = func() (*approval.Evidence, int, error) {
-		return approvals.readApprovals(reader, checker.GetLedger(), index)
+		return approvals.readApprovals(reader, checker.GetGovernanceState(), index)
 	}
 	for ; index < store.GetSize() && ctx.Err() == nil; index++ {
 		entry, err := reader.ReadEntry(index)
@@ -52,7 +52,7 @@ type approvalReader struct {
 	evidence *approval.Evidence
 }
 
-func (r *approvalReader) readApprovals(store *storage.Reader, ledger *governance.Ledger, index uint64) (*approval.Evidence, int, error) {
+func (r *approvalReader) readApprovals(store *storage.Reader, governanceState *governance.State, index uint64) (*approval.Evidence, int, error) {
 	data, openingOffset, err := store.ReadRequestEnvelope(index)
 	if err != nil {
 		return nil, 0, err
@@ -61,7 +61,7 @@ func (r *approvalReader) readApprovals(store *storage.Reader, ledger *governance
 		if r.envelope, err = protocol.ParseEnvelopeWithoutFrame(data); err != nil {
 			return nil, 0, err
 		}
-		r.evidence = approval.VerifySection(ledger.GetMembership().ClusterID(), r.envelope.Approvals, r.envelope.Requests, ledger.GetApproverKeys().HasKey)
+		r.evidence = approval.VerifySection(governanceState.GetMembership().ClusterID(), r.envelope.Approvals, r.envelope.Requests, governanceState.GetApproverKeys().HasKey)
 	}
 	position, isFound := slices.BinarySearchFunc(r.envelope.Requests, openingOffset, func(request protocol.Request, offset int) int {
 		return cmp.Compare(request.OpeningOffset, offset)

@@ -27,7 +27,7 @@ func CheckStore(ctx context.Context, store *storage.Store, policy *receipt.Polic
 	if err := store.CheckFiles(ctx); err != nil {
 		return nil, fmt.Errorf("%w; start the replica, which repairs its store, and check again once it has caught up", err)
 	}
-	// A foreign block also fails the check of its entries, which would schedule no repair.
+	// A mismatched block also fails the check of its entries, which would schedule no repair.
 	absentCount, err := checkBlocks(ctx, store)
 	if err != nil {
 		return nil, err
@@ -171,9 +171,9 @@ func checkUpperNodes(store *storage.Reader, begin, end uint64) ([32]byte, error)
 }
 
 // checkBlocks reads every block, which verifies its checksums, and checks that the blocks form a hash
-// chain. It continues after the first failure, because the repair of foreign blocks starts at the highest.
+// chain. It continues after the first failure, because the repair of mismatched blocks starts at the highest.
 func checkBlocks(ctx context.Context, store *storage.Store) (absentCount uint64, firstErr error) {
-	parent := new(protocol.Digest) // nil after an absent or damaged block
+	parent := new(protocol.Digest) // nil after an absent or corrupt block
 	for height := uint64(1); height <= store.GetHeight() && ctx.Err() == nil; height++ {
 		finalized, _, err := store.ReadBlock(height)
 		if errors.Is(err, storage.ErrMessageUnavailable) {

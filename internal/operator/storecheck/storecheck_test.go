@@ -75,7 +75,7 @@ func TestOpenEntry(t *testing.T) {
 func TestCheckSchedulesRepairOfEachBrokenLink(t *testing.T) {
 	cluster := logtest.NewCluster(t)
 	log := cluster.NewLog().ExtendTo(10, "a")
-	// The message of a foreign block does not match its entry either.
+	// The message of a mismatched block does not match its entry either.
 	log.AddRequest("key-0", "new", func(entry *receipt.RequestEntry) { entry.Commitment[0] ^= 1 })
 	published, store := log.Publish(), log.Store
 	for height := store.GetHeight() + 1; height <= 1500; height++ {
@@ -87,7 +87,7 @@ func TestCheckSchedulesRepairOfEachBrokenLink(t *testing.T) {
 	}
 	_, err := CheckStore(t.Context(), store, cluster.Policy, published.Checkpoint, nil, nil)
 	assert.CheckErrorText(t, err, "block 500 has parent")
-	if count := store.GetCounters().DamagedRangeCount; count != 2 {
+	if count := store.GetCounters().CorruptRangeCount; count != 2 {
 		t.Errorf("%d ranges are damaged, expected 2", count)
 	}
 }

@@ -33,7 +33,7 @@ const MaxConcurrentSyncs = 2
 // concurrent use. After a failed write or fsync, every write fails.
 //
 // Each fsync is followed by a marker with the length that it made durable.
-// Damage below the length in any marker is corruption; any other damage is a
+// An invalid record below the length in any marker is corrupt; any other is a
 // torn tail. Markers start with a random prefix, fixed by the file's first
 // marker, so that the content of a record cannot imitate one. The prefix also
 // identifies the file that it was written to, which a copy is not.
@@ -58,7 +58,7 @@ type RecordLog struct {
 }
 
 // OpenRecordLog opens the log at path, or durably creates it, and returns its
-// records, all durable. It drops a torn tail. Damage to synced records, and a
+// records, all durable. It drops a torn tail. Corruption to synced records, and a
 // sector that cannot be read, are ErrCorrupt.
 func OpenRecordLog(path string) (*RecordLog, [][]byte, error) {
 	l := &RecordLog{path: path, syncFiles: make(chan *os.File, MaxConcurrentSyncs)}
@@ -117,7 +117,7 @@ func (l *RecordLog) recoverRecords() ([][]byte, error) {
 		return nil, err
 	}
 	l.inspection.DroppedByteCount = len(data) - validLength
-	if isTailDamaged(data, validLength) {
+	if isTailCorrupt(data, validLength) {
 		// A file without an identity stays uncertain if the caller crashes before its Replace.
 		l.inspection.IsUncertain = true
 		return records, l.replaceFile(records, func(*os.File) ([]byte, error) { return nil, nil })

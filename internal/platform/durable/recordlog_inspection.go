@@ -25,10 +25,10 @@ func bindMarkerPrefix(tagAndNonce, identity []byte) []byte {
 	return slices.Concat(tagAndNonce, digest[:markerPrefixSize-markerNonceEnd])
 }
 
-// isTailDamaged reports whether the invalid bytes from offset on were written completely, so
+// isTailCorrupt reports whether the invalid bytes from offset on were written completely, so
 // that they may be synced records whose marker a power loss has erased. An interrupted write
 // leaves a file that ends within a record, or a sector of zeros.
-func isTailDamaged(data []byte, offset int) bool {
+func isTailCorrupt(data []byte, offset int) bool {
 	const sectorSize, minRecordSize = 512, 4 + ChecksumSize
 	if len(data)-offset < minRecordSize {
 		return false
@@ -45,7 +45,7 @@ func isTailDamaged(data []byte, offset int) bool {
 		if !hasLength && start > offset {
 			continue
 		}
-		// The record at offset is damaged in its length or elsewhere. A later one is intact.
+		// The record at offset is corrupt in its length or elsewhere. A later one is intact.
 		_, hasChecksum := VerifyChecksum(append(binary.BigEndian.AppendUint32(nil, length), data[start+4:]...), int64(start))
 		if hasChecksum || hasLength && start == offset {
 			return true

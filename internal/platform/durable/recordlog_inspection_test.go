@@ -59,33 +59,33 @@ func buildUnmarkedLog(t *testing.T, path string) (data []byte, markedLength int)
 
 func TestFlippedBitInUnmarkedRecordsIsNoTornTail(t *testing.T) {
 	data, markedLength := buildUnmarkedLog(t, filepath.Join(t.TempDir(), "log"))
-	isDamaged := func(content []byte) bool {
+	isCorrupt := func(content []byte) bool {
 		_, validLength, err := parseRecordLog("log", content)
 		assert.RequireNoError(t, err)
-		return isTailDamaged(content, validLength)
+		return isTailCorrupt(content, validLength)
 	}
 	for offset := markedLength; offset < len(data); offset++ {
 		for bit := range 8 {
 			flipped := bytes.Clone(data)
 			flipped[offset] ^= 1 << bit
-			if !isDamaged(flipped) {
+			if !isCorrupt(flipped) {
 				t.Fatalf("flipping bit %d at offset %d passes for a torn tail", bit, offset)
 			}
 		}
-		if isDamaged(data[:offset]) {
+		if isCorrupt(data[:offset]) {
 			t.Fatalf("a file that is cut at offset %d counts as damaged", offset)
 		}
 	}
 	for _, start := range []int{markedLength, markedLength + syncMarkerSize, 512, 1024} {
 		torn := bytes.Clone(data)
 		clear(torn[start:min(start-start%512+512, len(torn))])
-		if isDamaged(torn) {
+		if isCorrupt(torn) {
 			t.Errorf("a sector that is unwritten from offset %d counts as damaged", start)
 		}
 	}
 }
 
-func TestDamagedTailStaysUncertainUntilReplace(t *testing.T) {
+func TestCorruptTailStaysUncertainUntilReplace(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "log")
 	data, _ := buildUnmarkedLog(t, path)
 	assert.RequireNoError(t, os.WriteFile(path, data[:len(data)-1], FileMode))

@@ -70,9 +70,9 @@ func TestRecordLogContinuesAfterTornTail(t *testing.T) {
 	assert.RequireNoError(t, log.Close())
 	assert.RequireNoError(t, openTestLog(t, path, testRecords).Close())
 
-	// Open returned the last record as durable, so damage to it is no longer a torn tail.
-	damaged := bytes.Replace(assert.RequireValue(os.ReadFile(path)), testRecords[4], []byte("fifty"), 1)
-	assert.RequireNoError(t, os.WriteFile(path, damaged, FileMode))
+	// Open returned the last record as durable, so corruption to it is no longer a torn tail.
+	corrupt := bytes.Replace(assert.RequireValue(os.ReadFile(path)), testRecords[4], []byte("fifty"), 1)
+	assert.RequireNoError(t, os.WriteFile(path, corrupt, FileMode))
 	if _, _, err := OpenRecordLog(path); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("OpenRecordLog returned %v, expected ErrCorrupt", err)
 	}

@@ -12,7 +12,7 @@ import (
 
 const (
 	slotSize = 8 + 4
-	// Bounds of a slot's fields, beyond which the slot is damaged.
+	// Bounds of a slot's fields, beyond which the slot is corrupt.
 	maxRecordOffset = 1 << 48
 	maxRecordSize   = 64 << 20
 	// identifiedVersion is the version of a segment that states its TableIdentity.
@@ -20,8 +20,8 @@ const (
 	identitySize      = sha256.Size + 4 + ChecksumSize
 )
 
-// errForeignSegment reports a segment with an intact header that this table would not write.
-var errForeignSegment = errors.New("the segment is of another cluster, table or version")
+// errSegmentMismatch reports a segment with an intact header that this table would not write.
+var errSegmentMismatch = errors.New("the segment is of another cluster, table or version")
 
 // TableIdentity names one table of one cluster.
 type TableIdentity struct {
@@ -109,5 +109,5 @@ func (t *Table) explainHeader(path string, header, expected []byte, segment uint
 	if _, isIntact := VerifyChecksum(header[HeaderSize:], int64(segment)); bytes.Equal(header[:HeaderSize], expected[:HeaderSize]) && !isIntact {
 		return NewCorruptError("the identity in the header of %s fails its checksum", path)
 	}
-	return fmt.Errorf("%w: %s: %w", ErrCorrupt, path, errForeignSegment)
+	return fmt.Errorf("%w: %s: %w", ErrCorrupt, path, errSegmentMismatch)
 }

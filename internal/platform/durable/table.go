@@ -25,7 +25,7 @@ const (
 // Table is a sparse array of checksummed records, stored in a directory of
 // numbered segment files. A segment is a header, one slot with the offset (8)
 // and size (4) of each record, and the records in the order of their writing.
-// A record can be written in any order, and again if it is damaged. All methods
+// A record can be written in any order, and again if it is corrupt. All methods
 // are safe for concurrent use.
 type Table struct {
 	directory string
@@ -120,7 +120,7 @@ func (t *Table) writeRecords(first uint64, records [][]byte) error {
 	return err
 }
 
-// openWriter creates a missing segment, replaces a damaged header, and empties a foreign segment.
+// openWriter creates a missing segment, replaces a corrupt header, and empties a mismatched segment.
 func (t *Table) openWriter(segment uint64) (*segmentWriter, error) {
 	if writer := t.writers[segment]; writer != nil {
 		return writer, nil
@@ -131,8 +131,8 @@ func (t *Table) openWriter(segment uint64) (*segmentWriter, error) {
 		if err := CreateDirectory(t.directory); err != nil {
 			return nil, err
 		}
-		// A new inode keeps a power loss from combining the own header with the foreign slots.
-		if errors.Is(err, errForeignSegment) {
+		// A new inode keeps a power loss from combining the own header with the mismatched slots.
+		if errors.Is(err, errSegmentMismatch) {
 			if err := os.Remove(t.GetSegmentPath(segment)); err != nil {
 				return nil, err
 			}
@@ -160,7 +160,7 @@ func (t *Table) Repair(first uint64, records ...[]byte) error {
 }
 
 // RestoreSegment does the repairs of the segment of record number that need no other
-// copy: it relinks the file if that is open for writing, and writes a damaged header
+// copy: it relinks the file if that is open for writing, and writes a corrupt header
 // again. They are durable after Sync.
 func (t *Table) RestoreSegment(number uint64) error {
 	t.syncMutex.Lock()

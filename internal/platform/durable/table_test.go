@@ -96,7 +96,7 @@ func TestSyncedSegmentStaysRemoved(t *testing.T) {
 	}
 }
 
-func TestForeignSegmentIsCorruptAndIsEmptiedByWrite(t *testing.T) {
+func TestMismatchedSegmentIsCorruptAndIsEmptiedByWrite(t *testing.T) {
 	own := TableIdentity{ClusterID: [32]byte{1}, Table: 1}
 	writeSegment := func(identity TableIdentity, firstSegment uint64) *Table {
 		table := newTestTable(t)
@@ -125,7 +125,7 @@ func TestForeignSegmentIsCorruptAndIsEmptiedByWrite(t *testing.T) {
 	}
 }
 
-func TestDamagedIdentityKeepsRecordsAndForeignRecordFailsChecksum(t *testing.T) {
+func TestCorruptIdentityKeepsRecordsAndMismatchedRecordFailsChecksum(t *testing.T) {
 	tables := []*Table{newTestTable(t), newTestTable(t)}
 	for i, table := range tables {
 		table.IdentifySegments(TableIdentity{ClusterID: [32]byte{byte(i)}}, 0)
@@ -136,9 +136,9 @@ func TestDamagedIdentityKeepsRecordsAndForeignRecordFailsChecksum(t *testing.T) 
 	assert.RequireNoError(t, errors.Join(os.WriteFile(path, own, FileMode), tables[0].RestoreSegment(0)))
 	assert.RequireValue(tables[0].Read(0))
 
-	foreign := assert.RequireValue(os.ReadFile(tables[1].GetSegmentPath(0)))
-	copy(foreign, tables[0].encodeHeader(0))
-	assert.RequireNoError(t, os.WriteFile(path, foreign, FileMode))
+	mismatched := assert.RequireValue(os.ReadFile(tables[1].GetSegmentPath(0)))
+	copy(mismatched, tables[0].encodeHeader(0))
+	assert.RequireNoError(t, os.WriteFile(path, mismatched, FileMode))
 	_, err := tables[0].Read(0)
 	assert.CheckErrorText(t, err, "fails its checksum")
 }

@@ -54,7 +54,7 @@ func ReadJSON[Document any](path string, latestVersion int) (*Document, error) {
 	return readDocument[Document](path, latestVersion, false)
 }
 
-// ReadStrictJSON is ReadJSON, and also refuses an unknown name. A damaged name would
+// ReadStrictJSON is ReadJSON, and also refuses an unknown name. A corrupt name would
 // otherwise make its field look absent.
 func ReadStrictJSON[Document any](path string, latestVersion int) (*Document, error) {
 	return readDocument[Document](path, latestVersion, true)

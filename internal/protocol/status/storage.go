@@ -11,14 +11,14 @@ type Storage struct {
 	ArchivedHeight uint64 `json:"archived_height"`
 	// ArchivedEntryCount is the number of entries, from the first, that it no longer keeps there.
 	ArchivedEntryCount uint64 `json:"archived_entry_count"`
-	// DamagedRangeCount is the number of damaged ranges that are not repaired yet.
-	DamagedRangeCount int `json:"damaged_range_count"`
+	// CorruptRangeCount is the number of corrupt ranges that are not repaired yet.
+	CorruptRangeCount int `json:"damaged_range_count"`
 	// IndexedEntryCount is the number of entries that the store has verified and
 	// indexed. After a snapshot it rises to the tree size, during PhaseRestoring or while IsJoiner.
 	IndexedEntryCount uint64 `json:"indexed_entry_count"`
 	// IsJoiner is true while the party asks its peers about old request IDs.
 	IsJoiner bool `json:"joiner,omitempty"`
-	// IsComplete is true if no range is damaged, and every missing block is in the archives of
+	// IsComplete is true if no range is corrupt, and every missing block is in the archives of
 	// other parties. It is published as part of Report.Complete.
 	IsComplete bool `json:"-"`
 	// The sizes of the file system are only in the party's own metrics.

@@ -22,7 +22,7 @@ func (unreachablePeers) FetchRecords(context.Context, storage.RecordRange, func(
 	return nil, errors.New("no party is reachable")
 }
 
-// buildUnrepairableStore damages the request ID index and the entries from which it is rebuilt.
+// buildUnrepairableStore corrupts the request ID index and the entries from which it is rebuilt.
 func buildUnrepairableStore(t *testing.T, blockCount uint64) (directory string) {
 	directory = t.TempDir()
 	f := startChain(t, directory)

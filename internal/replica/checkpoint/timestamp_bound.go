@@ -35,7 +35,7 @@ type TimestampBound struct {
 	writeErr error
 }
 
-// OpenTimestampBound returns the bound in dataDirectory, which is 0 if its file is missing or damaged.
+// OpenTimestampBound returns the bound in dataDirectory, which is 0 if its file is missing or corrupt.
 func OpenTimestampBound(dataDirectory string) (*TimestampBound, error) {
 	path := filepath.Join(dataDirectory, timestampBoundFileName)
 	log, records, err := durable.OpenRecordLog(path)

@@ -33,7 +33,7 @@ func TestLargerTreeGetsNoEarlierTimeAfterARestart(t *testing.T) {
 	}
 }
 
-func TestDamagedTimestampBoundIsReplaced(t *testing.T) {
+func TestCorruptTimestampBoundIsReplaced(t *testing.T) {
 	directory := t.TempDir()
 	if err := os.WriteFile(filepath.Join(directory, timestampBoundFileName), []byte("damaged"), 0o600); err != nil {
 		t.Fatal(err)

@@ -86,7 +86,7 @@ func (*testSource) SignSizeStatement(cosign.Challenge) cosign.SizeStatement {
 func (*testSource) FindNamespace(string) (Namespace, bool) { return Namespace{}, false }
 
 func (*testSource) GetPermissions() governance.Permissions {
-	return governance.NewLedger(new(protocol.Membership)).GetPermissions()
+	return governance.NewState(new(protocol.Membership)).GetPermissions()
 }
 
 func (*testSource) IsProposalApplied(protocol.Digest) bool { return false }

@@ -37,8 +37,8 @@ func (v *view) serveProposalList(request *http.Request, argument string) (respon
 		return newJSONResponse(v.source.SignSummary(size))
 	case governance.PublicStateView:
 		return v.buildStatement(size, governance.PublicStateView, v.publicState.encodeOnce(v.source.GetPermissions(), encodePublicState))
-	case governance.LedgerStateView:
-		return v.serveLedgerState(size, query.Get("proposal"))
+	case governance.FullStateView:
+		return v.serveFullState(size, query.Get("proposal"))
 	}
 	list := v.source.SignProposalList(size)
 	if query.Has("from") {
@@ -76,19 +76,19 @@ func encodePublicState(permissions governance.Permissions) []byte {
 	return encoded
 }
 
-func (v *view) serveLedgerState(size uint64, proposalText string) (response, error) {
+func (v *view) serveFullState(size uint64, proposalText string) (response, error) {
 	proposal, err := hex.DecodeString(proposalText)
 	if err != nil || len(proposal) != len(protocol.Digest{}) {
 		return response{}, newStatusError(http.StatusBadRequest, "proposal is %.80q, expected a digest of 64 hexadecimal digits", proposalText)
 	}
-	state := governance.LedgerState{Permissions: v.compressedPermissions.encodeOnce(v.source.GetPermissions(), governance.Permissions.Compress), Proposal: proposal}
+	state := governance.FullState{Permissions: v.compressedPermissions.encodeOnce(v.source.GetPermissions(), governance.Permissions.Compress), Proposal: proposal}
 	if err := checkStateSize(state.Permissions); err != nil {
 		return response{}, err
 	}
 	// It is read after the permissions, so those never include a proposal that is stated not to be applied.
 	state.IsApplied = v.source.IsProposalApplied(protocol.Digest(proposal))
 	encoded, _ := json.Marshal(state) // Its field types always encode.
-	return v.buildStatement(size, governance.LedgerStateView, encoded)
+	return v.buildStatement(size, governance.FullStateView, encoded)
 }
 
 func checkStateSize(encoded []byte) error {

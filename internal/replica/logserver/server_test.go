@@ -300,7 +300,7 @@ func TestEachLimitRefusesWithRetryAfter(t *testing.T) {
 	}
 }
 
-func TestDamagedEntriesAreNotServed(t *testing.T) {
+func TestCorruptEntriesAreNotServed(t *testing.T) {
 	log := newTestLog(t, 300)
 	log.store.SaveSnapshot(0, nil)
 	assert.RequireNoError(t, log.store.Close())
@@ -314,7 +314,7 @@ func TestDamagedEntriesAreNotServed(t *testing.T) {
 	if body := log.fetchPath(t, "/tile/entries/001.p/44", http.StatusInternalServerError, "no-store").body; bytes.Contains(body, []byte(log.directory)) {
 		t.Errorf("error %q reveals a local path", body)
 	}
-	if status := log.store.GetStatus(); status.DamagedRangeCount != 1 || log.store.Err() != nil {
+	if status := log.store.GetStatus(); status.CorruptRangeCount != 1 || log.store.Err() != nil {
 		t.Errorf("store has status %+v and error %v, expected it to run with one damaged range", status, log.store.Err())
 	}
 }

@@ -57,7 +57,7 @@ func (n *node) retryWhileLocked(ctx context.Context, step func() error) (isDone 
 	}
 }
 
-// openData returns false if ctx ends first. It can wait for the lock of the store, and for a damaged page.
+// openData returns false if ctx ends first. It can wait for the lock of the store, and for a corrupt page.
 func (n *node) openData(ctx context.Context) (isOpen bool, err error) {
 	isOpen, err = n.retryWhileLocked(ctx, func() error { return n.openStore(ctx) })
 	if ctx.Err() != nil && (err == nil || errors.Is(err, context.Canceled)) {
@@ -76,8 +76,8 @@ func (n *node) openStore(openCtx context.Context) error {
 	defer context.AfterFunc(openCtx, cancel)()
 	directory := n.configuration.DataDirectory
 	metrics := newMetricsScope(n.registry)
-	isForeignState := func(snapshot []byte) bool { return state.IsForeignSnapshot(n.configuration.Membership, snapshot) }
-	options.Peers, options.FetchAnswer, options.IsForeignState = n.transfer, n.transfer.FetchAnswer, isForeignState
+	hasClusterMismatch := func(snapshot []byte) bool { return state.HasClusterMismatch(n.configuration.Membership, snapshot) }
+	options.Peers, options.FetchAnswer, options.HasClusterMismatch = n.transfer, n.transfer.FetchAnswer, hasClusterMismatch
 	options.Logger, options.Metrics = n.logger, metrics
 	store, err := storage.OpenWithPeers(ctx, storage.GetDirectory(directory), options)
 	if err != nil {

@@ -29,13 +29,13 @@
 //   - store/ holds the blocks, the log, the ID index and the snapshots. Package storage repairs it
 //     from the peers while the replica runs.
 //   - votes.log holds this party's votes, with the certificates and blocks that they depend on. A
-//     damaged one is renamed votes.log.corrupt, and the replica recovers as from an empty disk.
-//   - spool/ holds the accepted envelopes until they expire. A damaged file is skipped, because the
+//     corrupt one is renamed votes.log.corrupt, and the replica recovers as from an empty disk.
+//   - spool/ holds the accepted envelopes until they expire. A corrupt file is skipped, because the
 //     peers hold its envelopes.
-//   - epochs.json holds the proofs of all epochs after the genesis. If it is damaged, the replica
+//   - epochs.json holds the proofs of all epochs after the genesis. If it is corrupt, the replica
 //     stops. Delete it, and run "custody setup update" on the genesis file.
 //   - cosignature-time.log holds an upper bound of the timestamps of this party's cosignatures. A
-//     damaged one is written again from the clock.
+//     corrupt one is written again from the clock.
 //   - diverged holds the cause of a stop for divergence. Its existence alone stops the replica.
 //
 // If the vote log or an open file of the spool is deleted or replaced while the replica runs, it is

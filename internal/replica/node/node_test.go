@@ -126,11 +126,11 @@ func (c *testCluster) movePublicURL(current *protocol.Membership) (next *protoco
 		reachable := *current
 		reachable.Parties[0].PublicURL = c.Genesis.GetParty(1).PublicURL
 		cluster.WaitUntil(c.t, "a published checkpoint of the epoch", func() error {
-			ledger, err := submit.FetchLedger(c.t.Context(), &reachable)
-			if err != nil || ledger.GetMembership().Epoch != current.Epoch {
-				return fmt.Errorf("no ledger of epoch %d: %w", current.Epoch, err)
+			governanceState, err := submit.FetchGovernanceState(c.t.Context(), &reachable)
+			if err != nil || governanceState.GetMembership().Epoch != current.Epoch {
+				return fmt.Errorf("no governance state of epoch %d: %w", current.Epoch, err)
 			}
-			operations = assert.RequireValue(ledger.AddPrecondition(operations))
+			operations = assert.RequireValue(governanceState.AddPrecondition(operations))
 			return nil
 		})
 	}

@@ -14,11 +14,11 @@ import (
 func TestVoteLogThatContradictsTheStoreIsAForgedHistory(t *testing.T) {
 	t.Parallel()
 	stored := &protocol.Block{Version: protocol.MinProposedBlockVersion, Height: 1, View: consensus.MakeView(1, 1)}
-	foreign := &protocol.Block{Version: protocol.MinProposedBlockVersion, Height: 2, View: consensus.MakeView(1, 2), Parent: protocol.Digest{1}}
+	mismatched := &protocol.Block{Version: protocol.MinProposedBlockVersion, Height: 2, View: consensus.MakeView(1, 2), Parent: protocol.Digest{1}}
 	// A start does not verify the signatures in its vote log.
 	nullification := &consensus.Certificate{Subject: consensus.Subject{Kind: consensus.Nullify, View: consensus.MakeView(2, 0)}, Signers: runningParties}
 	for name, messages := range map[string][]consensus.Message{
-		"AnotherParent": {signFinalization(foreign), &consensus.BackfillBlock{Block: foreign}},
+		"AnotherParent": {signFinalization(mismatched), &consensus.BackfillBlock{Block: mismatched}},
 		"NullifiedView": {nullification},
 	} {
 		t.Run(name, func(t *testing.T) {

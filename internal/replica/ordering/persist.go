@@ -32,7 +32,7 @@ type spoolBatch struct {
 func GetVoteLogPath(dataDirectory string) string { return filepath.Join(dataDirectory, "votes.log") }
 
 // OpenVoteLog replaces a corrupt vote log with an empty one, which recovery
-// treats as a wiped disk. The damaged file stays beside it for inspection.
+// treats as a wiped disk. The corrupt file stays beside it for inspection.
 func OpenVoteLog(dataDirectory string, logger *slog.Logger) (*durable.RecordLog, [][]byte, error) {
 	path := GetVoteLogPath(dataDirectory)
 	log, records, err := durable.OpenRecordLog(path)

@@ -154,7 +154,7 @@ func (t *Task) attemptFetch(ctx context.Context, reach storage.Reach) bool {
 	return t.resolver.inspectProbe(t.prepared).UnreadCount == 0
 }
 
-// fetchFromArchive also finds the entries once damaged data has been repaired.
+// fetchFromArchive also finds the entries once corrupt data has been repaired.
 func (t *Task) fetchFromArchive(ctx context.Context) {
 	permits := t.getPermits().archive
 	for backoff := (wait.Backoff{Min: health.MinRetryDelay, Max: maxRetryDelay}); ; {
@@ -205,7 +205,7 @@ func (t *Task) attemptFetchFromHolders(ctx context.Context) bool {
 }
 
 // watchFinalized reports the envelope as blocked if the peers have evicted its chunks and no archive answers.
-// Damaged data is no reason: a snapshot would only interrupt its repair.
+// Corrupt data is no reason: a snapshot would only interrupt its repair.
 func (t *Task) watchFinalized(ctx context.Context) {
 	select {
 	case <-ctx.Done():

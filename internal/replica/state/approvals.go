@@ -19,7 +19,7 @@ func (m *Machine) checkApprovals(envelope *protocol.Envelope, earlier checkedApp
 		return checkedApprovals{}
 	}
 	m.mutex.RLock()
-	keys := m.ledger.GetApproverKeys()
+	keys := m.governanceState.GetApproverKeys()
 	m.mutex.RUnlock()
 	if earlier.evidence != nil && earlier.approverKeyCount == len(keys) {
 		return earlier

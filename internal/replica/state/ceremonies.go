@@ -14,7 +14,7 @@ import (
 // activeKey is what the key table lacks of an independent key whose generation has ended.
 type activeKey struct {
 	number     keytable.Number
-	ordinal    int // in the ledger
+	ordinal    int // in the governance state
 	groupKey   frost.GroupKey
 	ceremonyID uint64
 }
@@ -78,9 +78,9 @@ func (m *Machine) marshalGeneratedKey(name string, publicKey [32]byte) []byte {
 func (m *Machine) recordGeneratedKey(name string, groupKey frost.GroupKey, ceremonyID, index uint64) error {
 	if prefix, isRoot := protocol.CutNamespace(name); isRoot {
 		m.roots = m.roots.With(prefix, &rootKey{groupKey, ceremonyID, index})
-		return m.ledger.ActivateRoot(prefix, groupKey.PublicKey)
+		return m.governanceState.ActivateRoot(prefix, groupKey.PublicKey)
 	}
-	number, err := m.ledger.ActivateKey(name, groupKey.PublicKey, index)
+	number, err := m.governanceState.ActivateKey(name, groupKey.PublicKey, index)
 	if err == nil {
 		m.addKey(number, groupKey, ceremonyID)
 	}
@@ -119,7 +119,7 @@ func (m *Machine) recordEffects(index uint64, effects dkg.Effects) {
 
 func (m *Machine) addKey(number keytable.Number, groupKey frost.GroupKey, ceremonyID uint64) {
 	key := &activeKey{number, int(m.table.Get(number).Ordinal), groupKey, ceremonyID}
-	m.keys = append(m.keys, make([]*activeKey, m.ledger.CountKeys()-len(m.keys))...)
+	m.keys = append(m.keys, make([]*activeKey, m.governanceState.CountKeys()-len(m.keys))...)
 	m.keys[key.ordinal] = key
 	m.activationOrder = append(m.activationOrder, key)
 }

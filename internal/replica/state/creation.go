@@ -16,7 +16,7 @@ type derivedKeys [][32]byte
 // It runs on any goroutine, and does not modify known.
 func (m *Machine) deriveMissingKeys(requests []protocol.Request, known derivedKeys) derivedKeys {
 	m.mutex.RLock()
-	namespaces := m.ledger.GetNamespaces()
+	namespaces := m.governanceState.GetNamespaces()
 	m.mutex.RUnlock()
 	publicKeys := make(derivedKeys, len(requests))
 	copy(publicKeys, known)
@@ -77,16 +77,16 @@ func (m *Machine) applyCreation(origin location, submitter *governance.Submitter
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for i, key := range creation.newKeys {
-		m.ledger.AddDerivedKey(key.namespace, key.id, key.publicKey, creation.firstIndex+uint64(i))
+		m.governanceState.AddDerivedKey(key.namespace, key.id, key.publicKey, creation.firstIndex+uint64(i))
 	}
 	return outcome.buildOutcome(), nil
 }
 
 // sequenceKey returns the index of the key's new or earlier activation entry, or why there is none.
 func (c *keyCreation) sequenceKey(keyID []byte, publicKey [32]byte) (uint64, error) {
-	ledger, table := c.machine.ledger, c.machine.table
+	governanceState, table := c.machine.governanceState, c.machine.table
 	if number, isActive := table.Find(keyID); isActive {
-		if err := ledger.AuthorizeRecreation(c.submitter, number); err != nil {
+		if err := governanceState.AuthorizeRecreation(c.submitter, number); err != nil {
 			return Refused, err
 		}
 		return table.Get(number).ActivationIndex, nil
@@ -94,7 +94,7 @@ func (c *keyCreation) sequenceKey(keyID []byte, publicKey [32]byte) (uint64, err
 	if index, isRepeated := c.newIndexes[string(keyID)]; isRepeated {
 		return index, nil
 	}
-	namespace, err := ledger.AuthorizeCreation(c.submitter, keyID, c.pendingCounts)
+	namespace, err := governanceState.AuthorizeCreation(c.submitter, keyID, c.pendingCounts)
 	if err != nil {
 		return Refused, err
 	}

@@ -15,7 +15,7 @@ import (
 func (m *Machine) GetMemberships() (current, pending *protocol.Membership) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	return m.ledger.GetMembership(), m.ledger.GetPendingMembership()
+	return m.governanceState.GetMembership(), m.governanceState.GetPendingMembership()
 }
 
 // renewPrepared prepares a governance or ceremony envelope again if the memberships have changed.
@@ -59,7 +59,7 @@ func (m *Machine) restartRefresh(origin location, abandoned *protocol.Membership
 
 // switchEpochIfDue makes block the last of its epoch, if the pending membership holds every key.
 func (m *Machine) switchEpochIfDue(block *protocol.Block) error {
-	pending := m.ledger.GetPendingMembership()
+	pending := m.governanceState.GetPendingMembership()
 	if pending == nil || m.registry.IsRefreshing(m.timestampMS) {
 		return nil
 	}
@@ -71,10 +71,10 @@ func (m *Machine) switchEpochIfDue(block *protocol.Block) error {
 	m.beginGovernanceChange()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if err := m.ledger.SwitchEpoch(entry); err != nil {
+	if err := m.governanceState.SwitchEpoch(entry); err != nil {
 		panic(fmt.Sprintf("state: switch at height %d: %v", block.Height, err))
 	}
-	if keys := m.registry.SwitchEpoch(m.ledger.GetMembership()); keys != nil {
+	if keys := m.registry.SwitchEpoch(m.governanceState.GetMembership()); keys != nil {
 		m.replaceCommitments(keys)
 	}
 	return nil

@@ -7,12 +7,12 @@ import (
 	"github.com/purlane/custody/internal/replica/state"
 )
 
-func TestOnlyAnotherClustersSnapshotIsForeign(t *testing.T) {
+func TestOnlyAnotherClustersSnapshotIsMismatched(t *testing.T) {
 	snapshot := newReadyNode(t).MarshalSnapshot().Root
-	if state.IsForeignSnapshot(identities.Genesis, snapshot) {
+	if state.HasClusterMismatch(identities.Genesis, snapshot) {
 		t.Error("IsForeignSnapshot is true for the snapshot's own genesis, expected false")
 	}
-	if !state.IsForeignSnapshot(protocoltest.NewCluster("other.test").Genesis, snapshot) {
+	if !state.HasClusterMismatch(protocoltest.NewCluster("other.test").Genesis, snapshot) {
 		t.Error("IsForeignSnapshot is false for the genesis of other.test, expected true")
 	}
 }

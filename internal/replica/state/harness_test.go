@@ -115,8 +115,8 @@ func (n *node) restoreFromSnapshot() {
 
 func (n *node) createProposal(operations ...governance.Operation) *governance.Proposal {
 	if slices.ContainsFunc(operations, func(o governance.Operation) bool { return o.Kind.CanLiftRestriction() }) {
-		if ledger := n.auditLog(); ledger != nil && ledger.GetRulesVersion() >= protocol.BlockVersion4 {
-			operations = assert.RequireValue(ledger.AddPrecondition(operations))
+		if governanceState := n.auditLog(); governanceState != nil && governanceState.GetRulesVersion() >= protocol.BlockVersion4 {
+			operations = assert.RequireValue(governanceState.AddPrecondition(operations))
 		}
 	}
 	return assert.RequireValue(governance.NewProposalAt(identities.Genesis, n.getTime(), n.getTime().Add(time.Hour), operations...))
@@ -188,13 +188,13 @@ func (n *node) submitRequests(requests ...request) *state.Outcome {
 	return n.applyEnvelopes(n.signRequests("backend", backendKey, requests...))[0]
 }
 
-// auditLog feeds the whole log to the auditor's checker, and returns its ledger.
-func (n *node) auditLog() *governance.Ledger {
+// auditLog feeds the whole log to the auditor's checker, and returns its governance state.
+func (n *node) auditLog() *governance.State {
 	n.t.Helper()
 	for ; n.checkedSize < n.store.GetSize(); n.checkedSize++ {
 		if err := n.checker.CheckEntry(assert.RequireValue(n.store.ReadEntry(n.checkedSize))); err != nil {
 			n.t.Fatalf("entry %d: %v", n.checkedSize, err)
 		}
 	}
-	return n.checker.GetLedger()
+	return n.checker.GetGovernanceState()
 }

@@ -46,27 +46,27 @@ type Machine struct {
 	genesis   *protocol.Membership
 	clusterID protocol.Digest
 	log       Log
-	// table is the ledger's. It has its own rules for concurrent use.
+	// table is the governance state's. It has its own rules for concurrent use.
 	table     *keytable.Table
 	sequencer *requestSequencer // belongs to the Apply goroutine
 	// blockVersion selects the rules while Apply runs a block, which must yield the
 	// entries that it first yielded. It belongs to the Apply goroutine.
 	blockVersion uint8
-	// The next two fields belong to the Apply goroutine. getGovernanceState is nil if that state has changed since the last snapshot.
-	schedule           snapshotSchedule
-	getGovernanceState func() governanceState
+	// The next two fields belong to the Apply goroutine. getEncodedGovernance is nil if that state has changed since the last snapshot.
+	schedule             snapshotSchedule
+	getEncodedGovernance func() encodedGovernance
 
 	// mutex guards the fields below. Only the Apply goroutine writes them, so it
-	// reads them without the lock. It never holds the lock during I/O. The ledger's
+	// reads them without the lock. It never holds the lock during I/O. The governance state's
 	// spending belongs to the Apply goroutine alone.
-	mutex       sync.RWMutex
-	timestampMS uint64 // of the latest block
-	applied     *appliedSet
-	ledger      *governance.Ledger
-	decisions   map[protocol.Digest]decision // by proposal
-	registry    *dkg.Registry
-	logKey      *frost.GroupKey // nil until its ceremony ends
-	// keys is indexed by the ledger's ordinals; a pending key is nil or absent.
+	mutex           sync.RWMutex
+	timestampMS     uint64 // of the latest block
+	applied         *appliedSet
+	governanceState *governance.State
+	decisions       map[protocol.Digest]decision // by proposal
+	registry        *dkg.Registry
+	logKey          *frost.GroupKey // nil until its ceremony ends
+	// keys is indexed by the governance state's ordinals; a pending key is nil or absent.
 	keys            []*activeKey
 	activationOrder []*activeKey
 	roots           protocol.PrefixMap[*rootKey]
@@ -80,16 +80,16 @@ type Machine struct {
 func New(genesis *protocol.Membership, log Log, snapshot *paged.Snapshot) (*Machine, error) {
 	genesis = genesis.GetEpoch(0)
 	m := &Machine{
-		genesis:   genesis,
-		clusterID: genesis.ClusterID(),
-		log:       log,
-		applied:   newAppliedSet(),
-		ledger:    governance.NewLedger(genesis),
-		decisions: map[protocol.Digest]decision{},
-		registry:  dkg.NewRegistry(genesis),
-		holders:   map[uint64]protocol.PartySet{},
+		genesis:         genesis,
+		clusterID:       genesis.ClusterID(),
+		log:             log,
+		applied:         newAppliedSet(),
+		governanceState: governance.NewState(genesis),
+		decisions:       map[protocol.Digest]decision{},
+		registry:        dkg.NewRegistry(genesis),
+		holders:         map[uint64]protocol.PartySet{},
 	}
-	m.table, m.sequencer = m.ledger.GetKeyTable(), newRequestSequencer(m)
+	m.table, m.sequencer = m.governanceState.GetKeyTable(), newRequestSequencer(m)
 	var expectedSize uint64
 	if snapshot != nil {
 		var err error
@@ -141,14 +141,14 @@ func (m *Machine) Apply(block *protocol.Block, envelopes []*Prepared) ([]*Outcom
 
 func (m *Machine) beginBlock(block *protocol.Block, envelopes []*Prepared) error {
 	// After a rules entry, no leader can select earlier rules.
-	m.blockVersion = max(block.Version, m.ledger.GetRulesVersion())
+	m.blockVersion = max(block.Version, m.governanceState.GetRulesVersion())
 	m.mutex.Lock()
 	m.timestampMS = max(m.timestampMS, block.TimestampMS)
 	m.applied.removeExpired(m.timestampMS)
 	effects := m.registry.Advance(m.timestampMS)
 	m.mutex.Unlock()
 	origin := location{height: block.Height}
-	if membership := m.ledger.GetMembership(); m.log.GetSize() == membership.Switch.TreeSize {
+	if membership := m.governanceState.GetMembership(); m.log.GetSize() == membership.Switch.TreeSize {
 		startEntry := storage.Entry{Data: membership.MarshalStartEntry(m.timestampMS)}
 		if err := m.appendEntries(origin, []storage.Entry{startEntry}); err != nil {
 			return err

@@ -30,8 +30,8 @@ type Namespace struct {
 }
 
 func (m *Machine) describeNamespace(namespace *governance.Namespace) Namespace {
-	described := Namespace{Prefix: namespace.Prefix, KeyCount: m.ledger.CountDerivedKeys(namespace), MaxKeys: namespace.MaxKeys}
-	described.Frozen, described.Limits, described.Approvers = m.ledger.DescribeNamespace(namespace)
+	described := Namespace{Prefix: namespace.Prefix, KeyCount: m.governanceState.CountDerivedKeys(namespace), MaxKeys: namespace.MaxKeys}
+	described.Frozen, described.Limits, described.Approvers = m.governanceState.DescribeNamespace(namespace)
 	if root, found := m.roots.FindPrefixOf([]byte(namespace.Prefix)); found {
 		described.Root, described.Holders, described.RootIndex = &root.groupKey, m.holders[root.ceremonyID], root.index
 	}
@@ -42,7 +42,7 @@ func (m *Machine) describeNamespace(namespace *governance.Namespace) Namespace {
 func (m *Machine) ListNamespaces() (namespaces []Namespace) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	for _, namespace := range m.ledger.ListNamespaces() {
+	for _, namespace := range m.governanceState.ListNamespaces() {
 		namespaces = append(namespaces, m.describeNamespace(namespace))
 	}
 	return namespaces
@@ -52,11 +52,11 @@ func (m *Machine) ListNamespaces() (namespaces []Namespace) {
 func (m *Machine) ListGrantedNamespaces(submitterID string) (names []string) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	submitter := m.ledger.GetSubmitter(submitterID)
+	submitter := m.governanceState.GetSubmitter(submitterID)
 	if submitter == nil {
 		return nil
 	}
-	for _, namespace := range m.ledger.ListGrantedNamespaces(submitter) {
+	for _, namespace := range m.governanceState.ListGrantedNamespaces(submitter) {
 		if namespace.Root != nil {
 			names = append(names, namespace.GetName())
 		}
@@ -80,23 +80,23 @@ func (m *Machine) FindRoot(name []byte) (Root, bool) {
 	if !found {
 		return Root{}, false
 	}
-	return Root{m.ledger.FindNamespace(name), &root.groupKey, m.holders[root.ceremonyID]}, true
+	return Root{m.governanceState.FindNamespace(name), &root.groupKey, m.holders[root.ceremonyID]}, true
 }
 
 // ListDerivedKeys returns at most limit keys of the namespace with prefix from offset, in activation order.
 func (m *Machine) ListDerivedKeys(prefix string, offset, limit int) []Key {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	namespace := m.ledger.FindNamespace([]byte(prefix))
+	namespace := m.governanceState.FindNamespace([]byte(prefix))
 	if namespace == nil || namespace.Prefix != prefix {
 		return nil
 	}
 	return m.describeKeys(namespace.GetNumber(), offset, limit)
 }
 
-// marshalRoots writes the ledger's namespaces, and then the roots after a count.
+// marshalRoots writes the governance state's namespaces, and then the roots after a count.
 func (m *Machine) marshalRoots(builder *cryptobyte.Builder) {
-	m.ledger.MarshalNamespaces(builder)
+	m.governanceState.MarshalNamespaces(builder)
 	builder.AddUint32(uint32(m.roots.Count()))
 	for prefix, root := range m.roots.IterateAll() {
 		addSized(builder, []byte(prefix))
@@ -107,7 +107,7 @@ func (m *Machine) marshalRoots(builder *cryptobyte.Builder) {
 }
 
 func (m *Machine) readRoots(input *cryptobyte.String) bool {
-	return m.ledger.ReadNamespaces(input) && governance.ReadLists(input, m.readRoot)
+	return m.governanceState.ReadNamespaces(input) && governance.ReadLists(input, m.readRoot)
 }
 
 func (m *Machine) readRoot(input *cryptobyte.String) bool {
@@ -117,6 +117,6 @@ func (m *Machine) readRoot(input *cryptobyte.String) bool {
 		return false
 	}
 	m.roots = m.roots.With(string(prefix), root)
-	namespace := m.ledger.FindNamespace(prefix)
+	namespace := m.governanceState.FindNamespace(prefix)
 	return namespace != nil && namespace.Prefix == string(prefix) && namespace.Root != nil
 }

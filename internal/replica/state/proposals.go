@@ -67,7 +67,7 @@ func (m *Machine) FindOutcome(prepared *Prepared) *Outcome {
 		return outcome
 	}
 	// Any key can sign a self-revocation, so such a rejection is neither ordered nor recorded.
-	if err := m.ledger.CheckSelfRevocation(prepared.proposal); err != nil {
+	if err := m.governanceState.CheckSelfRevocation(prepared.proposal); err != nil {
 		return newRejection(err).buildOutcome()
 	}
 	return nil
@@ -104,7 +104,7 @@ func (m *Machine) findDecisionLocked(proposal *governance.ApprovedProposal) *Out
 	if decision, isDecided := m.decisions[proposal.Digest]; isDecided && (!decision.needsQuorum || !proposal.CanWiden()) {
 		return decision.buildOutcome()
 	}
-	if err := cmp.Or(m.ledger.CheckInactive(proposal.Proposal), proposal.CheckExpiry(m.timestampMS)); err != nil {
+	if err := cmp.Or(m.governanceState.CheckInactive(proposal.Proposal), proposal.CheckExpiry(m.timestampMS)); err != nil {
 		return newRejection(err).buildOutcome()
 	}
 	return nil
@@ -118,7 +118,7 @@ func (m *Machine) ListProposalIndexes(size uint64) (indexes []uint64) {
 			indexes = append(indexes, decision.index)
 		}
 	}
-	for epoch := m.ledger.GetMembership().GetEpochOfEntry(size); epoch.Epoch > 0; epoch = epoch.Previous {
+	for epoch := m.governanceState.GetMembership().GetEpochOfEntry(size); epoch.Epoch > 0; epoch = epoch.Previous {
 		indexes = append(indexes, epoch.Switch.TreeSize-1)
 	}
 	for _, index := range m.rulesIndexes {
@@ -145,7 +145,7 @@ func (m *Machine) applyProposal(origin location, prepared *Prepared) (*Outcome, 
 	}
 	// A replica that knows only this block's rules cannot parse such a proposal, and records nothing.
 	// Every activation ends here or in FindOutcome, because only startRulesIfDue applies one.
-	if refusal := m.ledger.CheckKinds(prepared.proposal.Proposal); refusal != nil {
+	if refusal := m.governanceState.CheckKinds(prepared.proposal.Proposal); refusal != nil {
 		return buildUndecidedOutcome(refusal, wire.Refusal_CAUSE_RULES_NOT_ACTIVE), nil
 	}
 	result, err := m.decideProposal(origin, prepared.proposal)
@@ -161,18 +161,18 @@ func (m *Machine) applyProposal(origin location, prepared *Prepared) (*Outcome, 
 
 func (m *Machine) decideProposal(origin location, proposal *governance.ApprovedProposal) (decision, error) {
 	createdKeys := proposal.ListCreatedKeys()
-	if rejection := m.ledger.CheckKeyCapacity(len(createdKeys)); rejection != nil && m.blockVersion >= protocol.BlockVersion2 {
+	if rejection := m.governanceState.CheckKeyCapacity(len(createdKeys)); rejection != nil && m.blockVersion >= protocol.BlockVersion2 {
 		return newRejection(rejection), nil //nolint:nilerr // A rejection is a result, not a storage failure.
 	}
-	if rejection := m.ledger.CheckDerivedKeysExist(proposal.Proposal); rejection != nil {
+	if rejection := m.governanceState.CheckDerivedKeysExist(proposal.Proposal); rejection != nil {
 		return newRejection(rejection), nil //nolint:nilerr // A rejection is a result, not a storage failure.
 	}
 	if proposal.ChangesMembers() && m.logKey == nil {
 		return newRejection(errors.New("the membership cannot change before the log key exists")), nil
 	}
-	pending := m.ledger.GetPendingMembership()
+	pending := m.governanceState.GetPendingMembership()
 	m.mutex.Lock()
-	rejection := m.ledger.Apply(m.timestampMS, proposal)
+	rejection := m.governanceState.Apply(m.timestampMS, proposal)
 	m.mutex.Unlock()
 	if rejection != nil {
 		return newRejection(rejection), nil //nolint:nilerr // A rejection is a result, not a storage failure.
@@ -181,7 +181,7 @@ func (m *Machine) decideProposal(origin location, proposal *governance.ApprovedP
 		return decision{}, err
 	}
 	approvalsIndex := m.log.GetSize() - 1
-	if m.ledger.GetPendingMembership() != pending {
+	if m.governanceState.GetPendingMembership() != pending {
 		if err := m.restartRefresh(origin, pending); err != nil {
 			return decision{}, err
 		}

@@ -70,7 +70,7 @@ func TestDecisionOutlastsTheKeyOfAnApprover(t *testing.T) {
 	base := n.store.GetSize()
 	applied, undecided := n.createProposal(governance.FreezeKeys([]string{"a"})), n.createProposal(governance.FreezeKeys([]string{"b"}))
 	checkOutcome(t, n.applyEnvelopes(n.wrapProposal(applied, 3))[0], base, "1")
-	// After a rotation, an approval of the old key is as invalid as one of a foreign key.
+	// After a rotation, an approval of the old key is as invalid as one of a mismatched key.
 	wrapWithRetiredKey := func(proposal *governance.Proposal) []byte {
 		approvals := []governance.Approval{
 			proposal.Approve(1, identities.Secrets(1).OperatorKey), proposal.Approve(2, identities.Secrets(2).OperatorKey),

@@ -9,9 +9,9 @@ func (m *Machine) ListGrantedPublicKeys(envelope *protocol.Envelope, positions [
 	numbers := m.table.FindAll(len(positions), func(i int) []byte { return envelope.Requests[positions[i]].KeyID })
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	submitter := m.ledger.GetSubmitter(envelope.SubmitterID)
+	submitter := m.governanceState.GetSubmitter(envelope.SubmitterID)
 	for _, number := range numbers {
-		if submitter == nil || m.ledger.CheckAccess(submitter, number) != nil {
+		if submitter == nil || m.governanceState.CheckAccess(submitter, number) != nil {
 			return nil
 		}
 		publicKey := m.table.GetPublicKey(number)

@@ -25,7 +25,7 @@ type Key struct {
 
 func (m *Machine) describeKey(number keytable.Number) Key {
 	stored := m.table.Get(number)
-	described := Key{ID: string(stored.ID), ActivationIndex: stored.ActivationIndex, HeadIndex: m.table.GetHead(number), Frozen: m.ledger.IsFrozen(number)}
+	described := Key{ID: string(stored.ID), ActivationIndex: stored.ActivationIndex, HeadIndex: m.table.GetHead(number), Frozen: m.governanceState.IsFrozen(number)}
 	if stored.Namespace != 0 {
 		described.GroupKey = &frost.GroupKey{PublicKey: stored.PublicKey}
 	} else {
@@ -48,7 +48,7 @@ func (m *Machine) describeKeys(namespaceNumber uint32, offset, limit int) []Key 
 func (m *Machine) FindKey(id []byte) (Key, bool) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	number, found := m.ledger.FindActiveKey(id)
+	number, found := m.governanceState.FindActiveKey(id)
 	if !found {
 		return Key{}, false
 	}
@@ -59,32 +59,32 @@ func (m *Machine) FindKey(id []byte) (Key, bool) {
 func (m *Machine) DescribeKeyAccess(id string) governance.KeyAccess {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	number, found := m.ledger.FindActiveKey([]byte(id))
+	number, found := m.governanceState.FindActiveKey([]byte(id))
 	if !found {
 		return governance.KeyAccess{}
 	}
-	return m.ledger.DescribeKeyAccess(number)
+	return m.governanceState.DescribeKeyAccess(number)
 }
 
 // GetPermissions returns those of the applied blocks.
 func (m *Machine) GetPermissions() governance.Permissions {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	return m.ledger.GetPermissions()
+	return m.governanceState.GetPermissions()
 }
 
 // IsProposalApplied reports whether an applied block has the proposal with digest, and that took effect.
 func (m *Machine) IsProposalApplied(digest protocol.Digest) bool {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	return m.ledger.IsApplied(digest)
+	return m.governanceState.IsApplied(digest)
 }
 
 // ListVoids returns the voids of the applied blocks.
 func (m *Machine) ListVoids() governance.Voids {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	return m.ledger.ListVoids()
+	return m.governanceState.ListVoids()
 }
 
 // ListKeys returns at most limit active independent keys from offset, in activation order.
@@ -107,7 +107,7 @@ func (m *Machine) GetLogKey() (*frost.GroupKey, bool) {
 func (m *Machine) getSubmitter(id string) *governance.Submitter {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	return m.ledger.GetSubmitter(id)
+	return m.governanceState.GetSubmitter(id)
 }
 
 // FindSubmitter returns the submitter whose current key is publicKey. It finds a
@@ -115,15 +115,15 @@ func (m *Machine) getSubmitter(id string) *governance.Submitter {
 func (m *Machine) FindSubmitter(publicKey ed25519.PublicKey) (id string, found bool) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	return m.ledger.FindSubmitter(publicKey)
+	return m.governanceState.FindSubmitter(publicKey)
 }
 
 // IsActiveSubmitter reports whether publicKey is the current key of an unrevoked submitter.
 func (m *Machine) IsActiveSubmitter(publicKey ed25519.PublicKey) bool {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	id, found := m.ledger.FindSubmitter(publicKey)
-	return found && !m.ledger.GetSubmitter(id).Revoked
+	id, found := m.governanceState.FindSubmitter(publicKey)
+	return found && !m.governanceState.GetSubmitter(id).Revoked
 }
 
 // FindGrantedKey returns an active key if an unrevoked submitter may use it. It
@@ -131,12 +131,12 @@ func (m *Machine) IsActiveSubmitter(publicKey ed25519.PublicKey) bool {
 func (m *Machine) FindGrantedKey(submitterID string, keyID []byte) (Key, bool) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	submitter := m.ledger.GetSubmitter(submitterID)
+	submitter := m.governanceState.GetSubmitter(submitterID)
 	if submitter == nil {
 		return Key{}, false
 	}
-	number, _ := m.ledger.FindActiveKey(keyID)
-	if m.ledger.CheckAccess(submitter, number) != nil {
+	number, _ := m.governanceState.FindActiveKey(keyID)
+	if m.governanceState.CheckAccess(submitter, number) != nil {
 		return Key{}, false
 	}
 	return m.describeKey(number), true

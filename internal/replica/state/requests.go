@@ -52,7 +52,7 @@ func (s *requestSequencer) beginEnvelope(submitterID string, submitter *governan
 func (m *Machine) applyRequests(origin location, prepared *Prepared) (*Outcome, error) {
 	envelope := prepared.Envelope
 	requestCount := len(envelope.Requests)
-	submitter := m.ledger.GetSubmitter(envelope.SubmitterID)
+	submitter := m.governanceState.GetSubmitter(envelope.SubmitterID)
 	if !m.isSignedBy(prepared, submitter) {
 		return refuseRequests(requestCount, errNotAuthenticated), nil
 	}
@@ -121,7 +121,7 @@ func (s *requestSequencer) checkLoggedRequest(kind protocol.EnvelopeKind, positi
 	if kind == protocol.KindLookups {
 		keyID = logged.keyID
 	}
-	if err := s.machine.ledger.CheckAccess(s.submitter, s.findKey(position, keyID)); err != nil {
+	if err := s.machine.governanceState.CheckAccess(s.submitter, s.findKey(position, keyID)); err != nil {
 		return err
 	}
 	switch {
@@ -139,7 +139,7 @@ func (s *requestSequencer) checkLoggedRequest(kind protocol.EnvelopeKind, positi
 }
 
 func (s *requestSequencer) addCancellation(position int, request *protocol.Request) (loggedRequest, error) {
-	if err := s.machine.ledger.AuthorizeEntry(receipt.TypeCancellation, s.submitter, s.findKey(position, request.KeyID), request.ID); err != nil {
+	if err := s.machine.governanceState.AuthorizeEntry(receipt.TypeCancellation, s.submitter, s.findKey(position, request.KeyID), request.ID); err != nil {
 		return loggedRequest{}, err
 	}
 	entry := receipt.CancellationEntry{TimestampMS: s.machine.timestampMS, KeyID: request.KeyID, RequestID: request.ID, SubmitterID: s.submitterID}
@@ -150,7 +150,7 @@ func (s *requestSequencer) addCancellation(position int, request *protocol.Reque
 
 func (s *requestSequencer) addRequest(position int, request *protocol.Request) (loggedRequest, error) {
 	number := s.findKey(position, request.KeyID)
-	if err := s.machine.ledger.AuthorizeEntry(receipt.TypeRequest, s.submitter, number, request.ID); err != nil {
+	if err := s.machine.governanceState.AuthorizeEntry(receipt.TypeRequest, s.submitter, number, request.ID); err != nil {
 		return loggedRequest{}, err
 	}
 	message := &s.batch.messages[position]
@@ -169,7 +169,7 @@ func (s *requestSequencer) addRequest(position int, request *protocol.Request) (
 		}
 	}
 	approvals := governance.RequestApprovals{Evidence: s.approvals, Position: position}
-	if err := s.machine.ledger.ChargeAmount(s.machine.timestampMS, s.submitter, number, message.amount, approvals); err != nil {
+	if err := s.machine.governanceState.ChargeAmount(s.machine.timestampMS, s.submitter, number, message.amount, approvals); err != nil {
 		return loggedRequest{}, err
 	}
 	index := s.firstIndex + uint64(len(s.entries))

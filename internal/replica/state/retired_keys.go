@@ -11,7 +11,7 @@ import (
 func (m *Machine) FindKeyOwner(publicKey ed25519.PublicKey) (id string, found bool) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	return m.ledger.FindKeyOwner(publicKey)
+	return m.governanceState.FindKeyOwner(publicKey)
 }
 
 // FindRetiredKeyOutcome returns the refusals of an envelope that publicKey signed, if that is a
@@ -19,8 +19,8 @@ func (m *Machine) FindKeyOwner(publicKey ed25519.PublicKey) (id string, found bo
 // final unless the envelope was applied earlier, which is known only until the envelope expires.
 func (m *Machine) FindRetiredKeyOutcome(publicKey ed25519.PublicKey, envelope *protocol.Envelope) *Outcome {
 	m.mutex.RLock()
-	ownerID, hasOwner := m.ledger.FindKeyOwner(publicKey)
-	submitter := m.ledger.GetSubmitter(ownerID)
+	ownerID, hasOwner := m.governanceState.FindKeyOwner(publicKey)
+	submitter := m.governanceState.GetSubmitter(ownerID)
 	isUnapplied := envelope.NotAfterMS >= m.timestampMS && !m.applied.containsDigest(envelope.Digest)
 	m.mutex.RUnlock()
 	if !hasOwner || ownerID != envelope.SubmitterID || !isUnapplied {

@@ -31,7 +31,7 @@ const (
 // CaptureSnapshot returns a function that encodes the state after the latest block. It may run at
 // any later time, on any goroutine. Replicas that have applied the same blocks get the same bytes.
 func (m *Machine) CaptureSnapshot() func() *paged.Snapshot {
-	if m.ledger.GetRulesVersion() >= protocol.BlockVersion5 {
+	if m.governanceState.GetRulesVersion() >= protocol.BlockVersion5 {
 		return m.capturePagedSnapshot()
 	}
 	snapshot := &paged.Snapshot{Root: m.marshalWithoutPages()}
@@ -44,14 +44,14 @@ func (m *Machine) MarshalSnapshot() *paged.Snapshot { return m.CaptureSnapshot()
 func (m *Machine) marshalWithoutPages() []byte {
 	registry := m.registry.Marshal()
 	builder := cryptobyte.NewBuilder(make([]byte, 0,
-		len(registry)+estimatedKeySize*m.ledger.CountKeys()+estimatedEnvelopeSize*len(m.applied.byExpiry)))
+		len(registry)+estimatedKeySize*m.governanceState.CountKeys()+estimatedEnvelopeSize*len(m.applied.byExpiry)))
 	var version uint8 = snapshotVersion4
 	if len(m.rulesIndexes) == 0 {
 		version = snapshotVersion3
 	}
 	m.addHeader(builder, version)
 	addSized(builder, registry)
-	m.ledger.MarshalSnapshot(builder)
+	m.governanceState.MarshalSnapshot(builder)
 	m.addLogKey(builder)
 	builder.AddUint32(uint32(len(m.activationOrder)))
 	for _, key := range m.activationOrder {
@@ -63,7 +63,7 @@ func (m *Machine) marshalWithoutPages() []byte {
 	}
 	m.addHistory(builder)
 	addAppliedEnvelopes(builder, m.applied.copyEnvelopes())
-	m.ledger.MarshalMemberships(builder)
+	m.governanceState.MarshalMemberships(builder)
 	if version == snapshotVersion4 {
 		m.addRules(builder)
 	}
@@ -122,11 +122,11 @@ func addAppliedEnvelopes(builder *cryptobyte.Builder, envelopes []appliedEnvelop
 
 func (m *Machine) addRules(builder *cryptobyte.Builder) {
 	addIndexes(builder, m.rulesIndexes)
-	m.ledger.MarshalRules(builder)
+	m.governanceState.MarshalRules(builder)
 }
 
 func (m *Machine) readRules(input *cryptobyte.String) bool {
-	return governance.ReadLists(input, newIndexReader(&m.rulesIndexes)) && m.ledger.ReadRules(input)
+	return governance.ReadLists(input, newIndexReader(&m.rulesIndexes)) && m.governanceState.ReadRules(input)
 }
 
 func addIndexes(builder *cryptobyte.Builder, indexes []uint64) {
@@ -170,8 +170,8 @@ func readGroupKey(input *cryptobyte.String, key *frost.GroupKey) bool {
 	return input.CopyBytes(key.PublicKey[:]) && readSized(input, &key.Commitments)
 }
 
-// IsForeignSnapshot reports whether the root of a snapshot names another cluster than that of membership.
-func IsForeignSnapshot(membership *protocol.Membership, snapshot cryptobyte.String) bool {
+// HasClusterMismatch reports whether the root of a snapshot names another cluster than that of membership.
+func HasClusterMismatch(membership *protocol.Membership, snapshot cryptobyte.String) bool {
 	var clusterID protocol.Digest
 	return snapshot.Skip(1) && snapshot.CopyBytes(clusterID[:]) && clusterID != membership.GetEpoch(0).ClusterID()
 }
@@ -197,7 +197,7 @@ func (m *Machine) restoreSnapshot(snapshot *paged.Snapshot) (logSize uint64, err
 	} else {
 		err = m.restoreWithoutPages(input, version)
 	}
-	if rulesVersion := m.ledger.GetRulesVersion(); err == nil && (version == snapshotVersion5) != (rulesVersion >= protocol.BlockVersion5) {
+	if rulesVersion := m.governanceState.GetRulesVersion(); err == nil && (version == snapshotVersion5) != (rulesVersion >= protocol.BlockVersion5) {
 		return 0, fmt.Errorf("version is %d, which does not match the block version %d of its rules", version, rulesVersion)
 	}
 	return logSize, err
@@ -208,17 +208,17 @@ func (m *Machine) restoreWithoutPages(input cryptobyte.String, version uint8) er
 	if !readSized(&input, &registry) {
 		return errMalformedSnapshot
 	}
-	ledger, err := governance.ParseLedger(m.genesis, &input)
+	governanceState, err := governance.ParseState(m.genesis, &input)
 	if err != nil {
 		return err
 	}
-	m.ledger, m.table = ledger, ledger.GetKeyTable()
+	m.governanceState, m.table = governanceState, governanceState.GetKeyTable()
 	ok := governance.ReadLists(&input, m.readLogKey, m.readKey) && m.readHistory(&input) && governance.ReadLists(&input, m.readAppliedEnvelope) &&
-		m.ledger.ReadMemberships(&input) && (version == snapshotVersion3 || m.readRules(&input))
+		m.governanceState.ReadMemberships(&input) && (version == snapshotVersion3 || m.readRules(&input))
 	if !ok || !input.Empty() {
 		return errMalformedSnapshot
 	}
-	m.registry, err = dkg.UnmarshalRegistry(m.ledger.GetMembership(), registry)
+	m.registry, err = dkg.UnmarshalRegistry(m.governanceState.GetMembership(), registry)
 	return err
 }
 
@@ -231,11 +231,11 @@ func (m *Machine) readKey(input *cryptobyte.String) bool {
 	var ordinal uint32
 	var groupKey frost.GroupKey
 	var ceremonyID, activationIndex, headIndex uint64
-	if !input.ReadUint32(&ordinal) || int(ordinal) >= m.ledger.CountKeys() || !readGroupKey(input, &groupKey) ||
+	if !input.ReadUint32(&ordinal) || int(ordinal) >= m.governanceState.CountKeys() || !readGroupKey(input, &groupKey) ||
 		!input.ReadUint64(&ceremonyID) || !input.ReadUint64(&activationIndex) || !input.ReadUint64(&headIndex) {
 		return false
 	}
-	number, err := m.ledger.ActivateKey(m.ledger.GetKeyID(int(ordinal)), groupKey.PublicKey, activationIndex)
+	number, err := m.governanceState.ActivateKey(m.governanceState.GetKeyID(int(ordinal)), groupKey.PublicKey, activationIndex)
 	if err != nil {
 		return false
 	}

@@ -19,42 +19,42 @@ const (
 	keyTableSection = iota
 	submitterTableSection
 	registrySection
-	// The last two are the governanceState.
+	// The last two are the encodedGovernance.
 	groupKeysSection
 	permissionsSection
 	sectionCount
 )
 
-// governanceState is the encoding of everything that only proposals, ceremonies and epochs change.
+// encodedGovernance is the encoding of everything that only proposals, ceremonies and epochs change.
 // It can have 100,000 keys, so it is encoded only after such a change, and not by the Apply goroutine.
 // The group keys are apart, because most changes leave their pages as they are.
-type governanceState struct {
+type encodedGovernance struct {
 	groupKeys, permissions []*paged.Page
 }
 
-// beginGovernanceChange precedes each change of what governanceState encodes. It waits for a
+// beginGovernanceChange precedes each change of what encodedGovernance encodes. It waits for a
 // snapshot that is still reading that. The caller must not hold the mutex.
 func (m *Machine) beginGovernanceChange() {
-	if m.getGovernanceState != nil {
-		m.getGovernanceState()
-		m.getGovernanceState = nil
+	if m.getEncodedGovernance != nil {
+		m.getEncodedGovernance()
+		m.getEncodedGovernance = nil
 	}
 }
 
-func (m *Machine) marshalGovernanceState() governanceState {
+func (m *Machine) marshalGovernance() encodedGovernance {
 	var groupKeys, permissions cryptobyte.Builder
 	for _, key := range m.activationOrder {
 		groupKeys.AddUint32(uint32(key.number))
 		addSized(&groupKeys, key.groupKey.Commitments)
 		groupKeys.AddUint64(key.ceremonyID)
 	}
-	m.ledger.MarshalPermissions(&permissions)
+	m.governanceState.MarshalPermissions(&permissions)
 	m.addLogKey(&permissions)
 	m.addHistory(&permissions)
-	m.ledger.MarshalMemberships(&permissions)
+	m.governanceState.MarshalMemberships(&permissions)
 	m.addRules(&permissions)
 	m.marshalRoots(&permissions)
-	return governanceState{paged.Split(groupKeys.BytesOrPanic()), paged.Split(permissions.BytesOrPanic())}
+	return encodedGovernance{paged.Split(groupKeys.BytesOrPanic()), paged.Split(permissions.BytesOrPanic())}
 }
 
 // capturePagedSnapshot takes a time that does not depend on the number of keys.
@@ -63,13 +63,13 @@ func (m *Machine) capturePagedSnapshot() func() *paged.Snapshot {
 	m.addHeader(&root, snapshotVersion5)
 	m.schedule.marshalFields(&root)
 	var sections [sectionCount]paged.Snapshot
-	sections[keyTableSection], sections[submitterTableSection] = m.ledger.CaptureTables()
-	if m.getGovernanceState == nil {
-		m.getGovernanceState = sync.OnceValue(m.marshalGovernanceState)
+	sections[keyTableSection], sections[submitterTableSection] = m.governanceState.CaptureTables()
+	if m.getEncodedGovernance == nil {
+		m.getEncodedGovernance = sync.OnceValue(m.marshalGovernance)
 	}
-	applied, marshalRegistry, getGovernanceState := m.applied.copyEnvelopes(), m.registry.Capture(), m.getGovernanceState
+	applied, marshalRegistry, getEncodedGovernance := m.applied.copyEnvelopes(), m.registry.Capture(), m.getEncodedGovernance
 	return sync.OnceValue(func() *paged.Snapshot {
-		encoded := getGovernanceState()
+		encoded := getEncodedGovernance()
 		sections[groupKeysSection].Pages, sections[permissionsSection].Pages = encoded.groupKeys, encoded.permissions
 		sections[registrySection].Pages = paged.Split(marshalRegistry())
 		addAppliedEnvelopes(&root, applied)
@@ -96,17 +96,17 @@ func (m *Machine) restorePagedSnapshot(input cryptobyte.String, pages []*paged.P
 	if !ok || !input.Empty() || len(pages) > 0 {
 		return errMalformedSnapshot
 	}
-	encoded := governanceState{sections[groupKeysSection].Pages, sections[permissionsSection].Pages}
+	encoded := encodedGovernance{sections[groupKeysSection].Pages, sections[permissionsSection].Pages}
 	permissions := cryptobyte.String(paged.Join(encoded.permissions))
-	ledger, err := governance.ParseLedger(m.genesis, &permissions)
+	governanceState, err := governance.ParseState(m.genesis, &permissions)
 	if err != nil {
 		return err
 	}
-	if err := ledger.RestoreTables(sections[keyTableSection], sections[submitterTableSection]); err != nil {
+	if err := governanceState.RestoreTables(sections[keyTableSection], sections[submitterTableSection]); err != nil {
 		return err
 	}
-	m.ledger, m.table = ledger, ledger.GetKeyTable()
-	ok = governance.ReadLists(&permissions, m.readLogKey) && m.readHistory(&permissions) && ledger.ReadMemberships(&permissions) &&
+	m.governanceState, m.table = governanceState, governanceState.GetKeyTable()
+	ok = governance.ReadLists(&permissions, m.readLogKey) && m.readHistory(&permissions) && governanceState.ReadMemberships(&permissions) &&
 		m.readRules(&permissions) && m.readRoots(&permissions) && permissions.Empty()
 	for groupKeys := cryptobyte.String(paged.Join(encoded.groupKeys)); ok && !groupKeys.Empty(); {
 		ok = m.readCommitments(&groupKeys)
@@ -115,9 +115,9 @@ func (m *Machine) restorePagedSnapshot(input cryptobyte.String, pages []*paged.P
 		return errMalformedSnapshot
 	}
 	// Copies of the lists let the journal's pages be released, which share an array with them.
-	encoded = governanceState{slices.Clone(encoded.groupKeys), slices.Clone(encoded.permissions)}
-	m.getGovernanceState = func() governanceState { return encoded }
-	m.registry, err = dkg.UnmarshalRegistry(ledger.GetMembership(), paged.Join(sections[registrySection].Pages))
+	encoded = encodedGovernance{slices.Clone(encoded.groupKeys), slices.Clone(encoded.permissions)}
+	m.getEncodedGovernance = func() encodedGovernance { return encoded }
+	m.registry, err = dkg.UnmarshalRegistry(governanceState.GetMembership(), paged.Join(sections[registrySection].Pages))
 	return err
 }
 
@@ -130,7 +130,7 @@ func (m *Machine) readCommitments(input *cryptobyte.String) bool {
 		return false
 	}
 	key := m.table.Get(keytable.Number(number))
-	if int(key.Ordinal) >= m.ledger.CountKeys() {
+	if int(key.Ordinal) >= m.governanceState.CountKeys() {
 		return false
 	}
 	groupKey.PublicKey = key.PublicKey

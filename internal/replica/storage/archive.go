@@ -41,7 +41,7 @@ const (
 	maxSuspectCount = 256
 )
 
-// errInvalidObject reports an object that is absent, damaged or false, and not a bucket that fails to answer.
+// errInvalidObject reports an object that is absent, corrupt or false, and not a bucket that fails to answer.
 var errInvalidObject = errors.New("the archive's object is missing or invalid")
 
 // objectID identifies the object of one segment. Its fields are part of the catalog's encoding.

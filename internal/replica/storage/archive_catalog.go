@@ -24,7 +24,7 @@ var catalogFormat = durable.Format{Magic: "CSTDCATL", Version: 1}
 const (
 	// catalogName is the name of the store's file, and of the archive's encrypted object.
 	catalogName = "catalog"
-	// maxCatalogBytes is four times the catalog of ten years with every object damaged.
+	// maxCatalogBytes is four times the catalog of ten years with every object corrupt.
 	maxCatalogBytes = 64 << 20
 	catalogKeyInfo  = "custody/archive-catalog/v1"
 )
@@ -34,8 +34,8 @@ type catalog struct {
 	catalogHeader
 	// Chain is indexed by segment.
 	Chain []chainSegment
-	// Damaged lists the objects that have failed a read, or that a listing has lacked, since their last verification.
-	Damaged []objectID
+	// Corrupt lists the objects that have failed a read, or that a listing has lacked, since their last verification.
+	Corrupt []objectID
 }
 
 type catalogHeader struct {
@@ -121,9 +121,9 @@ func (c *catalog) findUnverifiedEnd(end uint64) uint64 {
 func (c *catalog) marshalFields() []byte {
 	// The types have fixed sizes, so encoding cannot fail.
 	encoded, _ := binary.Append(nil, binary.BigEndian, c.catalogHeader)
-	encoded, _ = binary.Append(encoded, binary.BigEndian, [2]uint32{uint32(len(c.Chain)), uint32(len(c.Damaged))})
+	encoded, _ = binary.Append(encoded, binary.BigEndian, [2]uint32{uint32(len(c.Chain)), uint32(len(c.Corrupt))})
 	encoded, _ = binary.Append(encoded, binary.BigEndian, c.Chain)
-	encoded, _ = binary.Append(encoded, binary.BigEndian, c.Damaged)
+	encoded, _ = binary.Append(encoded, binary.BigEndian, c.Corrupt)
 	return encoded
 }
 
@@ -134,9 +134,9 @@ func parseCatalog(encoded []byte) (*catalog, error) {
 	if err != nil || int(counts[0])*binary.Size(chainSegment{})+int(counts[1])*binary.Size(objectID{}) != input.Len() {
 		return nil, durable.NewCorruptError("the catalog has %d bytes, which its counts do not explain", len(encoded))
 	}
-	parsed.Chain, parsed.Damaged = make([]chainSegment, counts[0]), make([]objectID, counts[1])
-	err = errors.Join(binary.Read(input, binary.BigEndian, parsed.Chain), binary.Read(input, binary.BigEndian, parsed.Damaged))
-	if slices.ContainsFunc(parsed.Damaged, func(id objectID) bool { return id.Table > tableIDLists }) {
+	parsed.Chain, parsed.Corrupt = make([]chainSegment, counts[0]), make([]objectID, counts[1])
+	err = errors.Join(binary.Read(input, binary.BigEndian, parsed.Chain), binary.Read(input, binary.BigEndian, parsed.Corrupt))
+	if slices.ContainsFunc(parsed.Corrupt, func(id objectID) bool { return id.Table > tableIDLists }) {
 		return nil, durable.NewCorruptError("the catalog names an unknown table")
 	}
 	return parsed, err
@@ -178,9 +178,9 @@ type catalogFile struct {
 	mutex   sync.Mutex // serializes saveCatalog
 }
 
-// loadCatalog takes a file that is damaged or of another owner for empty. The archive's copy then replaces it.
+// loadCatalog takes a file that is corrupt or of another owner for empty. The archive's copy then replaces it.
 // owner is zero for a store that is opened offline without one.
-func (f *catalogFile) loadCatalog(directory string, owner Owner) (damage, err error) {
+func (f *catalogFile) loadCatalog(directory string, owner Owner) (corruption, err error) {
 	f.path = filepath.Join(directory, catalogName)
 	f.current.Store(&catalog{catalogHeader: catalogHeader{Owner: owner}})
 	body, err := durable.ReadDocument(f.path, catalogFormat)

@@ -44,7 +44,7 @@ func (s *archivedStore) requireEventualDeletion() {
 func TestBucketFaultAtEachCall(t *testing.T) {
 	t.Parallel()
 	original := newSealedStore(t, getAgedChain())
-	original.bucket.foreign = newAgedStore(t, newAgedChain(2, protocol.BlockVersion5, agedRequestBlockCount)).bucket
+	original.bucket.mismatched = newAgedStore(t, newAgedChain(2, protocol.BlockVersion5, agedRequestBlockCount)).bucket
 	reference := original.copyStore(t)
 	reference.reopen(nil)
 	assert.RequireNoError(t, reference.runToDeletion())
@@ -96,7 +96,7 @@ func TestArchiveSurvivesPowerLossAtEachSync(t *testing.T) {
 			assert.RequireNoError(t, s.chain.advanceTo(s.Store, agedHeight))
 			s.requireAllReadable()
 			assert.RequireNoError(t, s.scrubber.scrubRanges(skipThrottling))
-			requireDamageCount(t, s.Store, 0)
+			requireCorruptionCount(t, s.Store, 0)
 			s.requireEventualDeletion()
 		})
 		if t.Failed() {

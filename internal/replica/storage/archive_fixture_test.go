@@ -139,8 +139,8 @@ const (
 // testBucket is a directory whose calls from the one with faultNumber on have fault.
 type testBucket struct {
 	bucket.Bucket
-	directory string
-	foreign   bucket.Bucket
+	directory  string
+	mismatched bucket.Bucket
 
 	fault                  atomic.Int32
 	faultNumber, callCount atomic.Int64
@@ -195,7 +195,7 @@ func (b *testBucket) ReadObject(ctx context.Context, name string, offset, length
 	case fault == emptyFault:
 		return nil, fs.ErrNotExist
 	case fault == liesFault && isSegment:
-		return b.foreign.ReadObject(ctx, name, offset, length)
+		return b.mismatched.ReadObject(ctx, name, offset, length)
 	case fault == truncatesFault && isSegment:
 		length /= 2
 	}
@@ -249,7 +249,7 @@ func newAgedStore(t *testing.T, chain *testChain) *archivedStore {
 func (s *archivedStore) copyStore(t *testing.T) *archivedStore {
 	assert.RequireNoError(t, s.Close())
 	copied := newArchivedStore(t, s.chain, copyDirectory(t, s.directory), copyDirectory(t, s.bucket.directory))
-	copied.bucket.foreign = s.bucket.foreign
+	copied.bucket.mismatched = s.bucket.mismatched
 	return copied
 }
 

@@ -100,23 +100,23 @@ func TestRestoredSegmentIsUploadedBeforeItsDeletion(t *testing.T) {
 	s.requireAllReadable()
 }
 
-// No peer has the blocks. A damaged header loses none, and a foreign block keeps its segment.
+// No peer has the blocks. A corrupt header loses none, and a mismatched block keeps its segment.
 func TestChainSegmentIsDeletedOnlyWithAllItsBlocks(t *testing.T) {
 	t.Parallel()
 	original := newSealedStore(t, getAgedChain())
 	for name, test := range map[string]struct {
-		damage            func(s *archivedStore)
+		corruption        func(s *archivedStore)
 		isDeletionAllowed bool
 	}{
 		"damaged header": {func(s *archivedStore) { flipBit(t, getSegmentPath(s.directory, chainDirectory, 0), 3) }, true},
 		"foreign block": {func(s *archivedStore) {
-			table, foreign := newChainTable(s.directory, blocksPerRange), &storedBlock{FinalizedBlock: newEmptyBlock(500)}
-			assert.RequireNoError(t, errors.Join(table.Put(500, assert.RequireValue(foreign.marshalRecord())), table.Close()))
+			table, mismatched := newChainTable(s.directory, blocksPerRange), &storedBlock{FinalizedBlock: newEmptyBlock(500)}
+			assert.RequireNoError(t, errors.Join(table.Put(500, assert.RequireValue(mismatched.marshalRecord())), table.Close()))
 		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := original.copyStore(t)
-			test.damage(s)
+			test.corruption(s)
 			s.reopen(nil)
 			assert.RequireNoError(t, errors.Join(s.restoreSegment(1), s.runToDeletion()))
 			if isDeleted := slices.Contains(s.listDeletedObjects(), "00000000.segment"); isDeleted != test.isDeletionAllowed {
@@ -129,7 +129,7 @@ func TestChainSegmentIsDeletedOnlyWithAllItsBlocks(t *testing.T) {
 }
 
 // The backup is from before the first upload, so it has no tags for the segments that the adopted catalog marks as leaving.
-func TestRestoredBackupReportsNoDamage(t *testing.T) {
+func TestRestoredBackupReportsNoCorruption(t *testing.T) {
 	t.Parallel()
 	original := newSealedStore(t, getAgedChain())
 	s := original.copyStore(t)
@@ -145,17 +145,17 @@ func TestRestoredBackupReportsNoDamage(t *testing.T) {
 	if s.isExcludedByTag(100, s.chain.ids[100]) {
 		t.Error("an absent tag excludes the ID of its entry")
 	}
-	requireDamageCount(t, s.Store, 0)
+	requireCorruptionCount(t, s.Store, 0)
 
 	assert.RequireNoError(t, s.runToDeletion())
 	s.requireDeleted()
 	s.reopen(nil)
 	assert.RequireNoError(t, s.scrubber.scrubRanges(skipThrottling))
-	requireDamageCount(t, s.Store, 0)
+	requireCorruptionCount(t, s.Store, 0)
 	assert.RequireValue(s.ReadRecords([]uint64{ceremonyIndex}))
 }
 
-func TestUnmountedArchiveCausesNoDamageReport(t *testing.T) {
+func TestUnmountedArchiveCausesNoCorruptionReport(t *testing.T) {
 	t.Parallel()
 	s := newAgedStore(t, getAgedChain())
 	s.reopen(nil)
@@ -177,12 +177,12 @@ func TestLostTagsOrKeptChunksEndCompleteness(t *testing.T) {
 			waitForCompleteness(t, s.Store, true)
 			assert.RequireNoError(t, os.RemoveAll(filepath.Join(s.directory, table)))
 			waitForCompleteness(t, s.Store, false)
-			requireDamageCount(t, s.Store, 1)
+			requireCorruptionCount(t, s.Store, 1)
 			s.reopen(absentPeers{})
 			waitForCompleteness(t, s.Store, true)
 			s.reopen(nil)
 			assert.RequireNoError(t, s.scrubber.scrubRanges(skipThrottling))
-			requireDamageCount(t, s.Store, 0)
+			requireCorruptionCount(t, s.Store, 0)
 		})
 	}
 }

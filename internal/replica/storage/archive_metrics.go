@@ -43,7 +43,7 @@ func registerArchiveGauges(registerer prometheus.Registerer, store *Store) {
 		return 0
 	})
 	addGauge("damaged_objects", "Number of missing or damaged objects that are not repaired yet.", func() uint64 {
-		return uint64(len(store.catalog.current.Load().Damaged))
+		return uint64(len(store.catalog.current.Load().Corrupt))
 	})
 	addGauge("pending_segments", "Number of sealed segments of blocks and entries that the archive lacks.", func() uint64 {
 		if store.archiver == nil {

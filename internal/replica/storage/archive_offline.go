@@ -26,7 +26,7 @@ func freeSpace(ctx context.Context, directory string, options Options, sizes lim
 		return 0, err
 	}
 	defer func() { s.cancel(); err = errors.Join(err, s.lock.Close()) }()
-	if err := s.openChain(options.Owner, options.IsForeignState); err != nil {
+	if err := s.openChain(options.Owner, options.HasClusterMismatch); err != nil {
 		return 0, err
 	}
 	defer s.blocks.table.Close()

@@ -56,7 +56,7 @@ func TestFreeSpaceOnFullDisk(t *testing.T) {
 
 func TestFreeSpaceDeletesOnlyVerifiedExpiredBlocks(t *testing.T) {
 	t.Parallel()
-	original, foreign := newSealedStore(t, getAgedChain()), newSealedStore(t, newAgedChain(2, protocol.BlockVersion5, agedRequestBlockCount))
+	original, mismatched := newSealedStore(t, getAgedChain()), newSealedStore(t, newAgedChain(2, protocol.BlockVersion5, agedRequestBlockCount))
 	first := []string{"00000000.segment"}
 	for name, test := range map[string]struct {
 		edit            func(s *archivedStore)
@@ -72,7 +72,7 @@ func TestFreeSpaceDeletesOnlyVerifiedExpiredBlocks(t *testing.T) {
 		"foreign segments": {func(s *archivedStore) {
 			for segment := range 2 {
 				editFile(t, getSegmentPath(s.directory, chainDirectory, segment), func([]byte) []byte {
-					return assert.RequireValue(os.ReadFile(getSegmentPath(foreign.directory, chainDirectory, segment)))
+					return assert.RequireValue(os.ReadFile(getSegmentPath(mismatched.directory, chainDirectory, segment)))
 				})
 			}
 		}, "is not the parent", nil},

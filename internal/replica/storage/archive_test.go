@@ -109,8 +109,8 @@ func TestTagsExcludeOnlyFalseCandidates(t *testing.T) {
 	}
 
 	// The tags of another log have valid checksums, and must not hide an ID.
-	foreign := newAgedStore(t, newAgedChain(2, protocol.BlockVersion5, agedRequestBlockCount))
-	assert.RequireNoError(t, errors.Join(s.Close(), foreign.Close(), os.Rename(getSegmentPath(foreign.directory, "log/tags", 0), getSegmentPath(s.directory, "log/tags", 0))))
+	mismatched := newAgedStore(t, newAgedChain(2, protocol.BlockVersion5, agedRequestBlockCount))
+	assert.RequireNoError(t, errors.Join(s.Close(), mismatched.Close(), os.Rename(getSegmentPath(mismatched.directory, "log/tags", 0), getSegmentPath(s.directory, "log/tags", 0))))
 	s.bucket.setFault(noFault)
 	s.reopen(absentPeers{})
 	s.requireAllReadable()
@@ -189,26 +189,26 @@ func TestRemovedArchiveSettingEndsCompleteness(t *testing.T) {
 	s := newAgedStore(t, getAgedChain())
 	s.options.Archive = nil
 	s.reopen(absentPeers{})
-	if actual := s.GetStatus(); actual.IsComplete || actual.Archive != status.ArchiveUnconfigured || actual.DamagedRangeCount > 0 {
+	if actual := s.GetStatus(); actual.IsComplete || actual.Archive != status.ArchiveUnconfigured || actual.CorruptRangeCount > 0 {
 		t.Errorf("the status is %+v", actual)
 	}
 }
 
-func TestLostAndDamagedObjectsAreRepairedFromPeers(t *testing.T) {
+func TestLostAndCorruptObjectsAreRepairedFromPeers(t *testing.T) {
 	t.Parallel()
 	original, peers := newAgedStore(t, getAgedChain()), newCompletePeers(t, getAgedChain())
-	damageObjects := func(s *archivedStore, damage func(path string, size int64)) {
+	corruptObjects := func(s *archivedStore, corruption func(path string, size int64)) {
 		for name, size := range listFileSizes(t, s.bucket.directory, ".segment") {
-			damage(filepath.Join(s.bucket.directory, name), size)
+			corruption(filepath.Join(s.bucket.directory, name), size)
 		}
 	}
-	for name, damage := range map[string]func(s *archivedStore){
+	for name, corruption := range map[string]func(s *archivedStore){
 		"removal, found by the listing": func(s *archivedStore) {
-			damageObjects(s, func(path string, _ int64) { assert.RequireNoError(t, os.Remove(path)) })
+			corruptObjects(s, func(path string, _ int64) { assert.RequireNoError(t, os.Remove(path)) })
 		},
 		"bit, found by the scrubber": func(s *archivedStore) {
 			s.sizes.archiveScrubInterval = 0
-			damageObjects(s, func(path string, size int64) { flipBit(t, path, size-10) })
+			corruptObjects(s, func(path string, size int64) { flipBit(t, path, size-10) })
 		},
 		"new location": func(s *archivedStore) {
 			assert.RequireNoError(t, os.RemoveAll(s.bucket.directory))
@@ -217,10 +217,10 @@ func TestLostAndDamagedObjectsAreRepairedFromPeers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := original.copyStore(t)
-			damage(s)
+			corruption(s)
 			s.reopen(absentPeers{})
 			waitUntil(t, func() error {
-				if len(s.catalog.current.Load().Damaged) == 0 {
+				if len(s.catalog.current.Load().Corrupt) == 0 {
 					return errors.New("no object is known to be damaged")
 				}
 				return nil
@@ -243,7 +243,7 @@ func TestLostAndDamagedObjectsAreRepairedFromPeers(t *testing.T) {
 	}
 }
 
-func TestReadReportsDamagedObject(t *testing.T) {
+func TestReadReportsCorruptObject(t *testing.T) {
 	t.Parallel()
 	s := newAgedStore(t, getAgedChain())
 	s.reopen(newCompletePeers(t, s.chain))
@@ -270,18 +270,18 @@ func TestObjectIsVerifiedAgainBeforeDeletion(t *testing.T) {
 	}
 }
 
-func TestDamagedOrForeignLocalDataIsNotArchived(t *testing.T) {
+func TestCorruptOrMismatchedLocalDataIsNotArchived(t *testing.T) {
 	t.Parallel()
-	foreign := newSealedStore(t, newAgedChain(2, protocol.BlockVersion5, agedRequestBlockCount))
+	mismatched := newSealedStore(t, newAgedChain(2, protocol.BlockVersion5, agedRequestBlockCount))
 	original, peers := newSealedStore(t, getAgedChain()), newCompletePeers(t, getAgedChain())
 	replaceFiles := func(s *archivedStore, table string, segments ...int) {
 		for _, segment := range segments {
 			editFile(t, getSegmentPath(s.directory, table, segment), func([]byte) []byte {
-				return assert.RequireValue(os.ReadFile(getSegmentPath(foreign.directory, table, segment)))
+				return assert.RequireValue(os.ReadFile(getSegmentPath(mismatched.directory, table, segment)))
 			})
 		}
 	}
-	for name, damage := range map[string]func(s *archivedStore){
+	for name, corruption := range map[string]func(s *archivedStore){
 		"damaged": func(s *archivedStore) {
 			flipBit(t, getSegmentPath(s.directory, chainDirectory, 0), 20_000)
 			flipBit(t, getSegmentPath(s.directory, "log/level-0", 0), 20_000)
@@ -294,7 +294,7 @@ func TestDamagedOrForeignLocalDataIsNotArchived(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := original.copyStore(t)
-			damage(s)
+			corruption(s)
 			s.reopen(nil)
 			assert.RequireNoError(t, s.runToDeletion())
 			s.requireNothingDeleted()
@@ -395,13 +395,13 @@ func TestRebuiltStoreReusesItsArchive(t *testing.T) {
 		}
 		assert.RequireValue(s.ReadRecords([]uint64{ceremonyIndex}))
 		s.requireAllReadable()
-		requireDamageCount(t, s.Store, 0)
+		requireCorruptionCount(t, s.Store, 0)
 	}
 }
 
-func requireDamageCount(t *testing.T, store *Store, expected int) {
+func requireCorruptionCount(t *testing.T, store *Store, expected int) {
 	t.Helper()
-	if ranges := store.repairer.damage.listRanges(); len(ranges) != expected {
+	if ranges := store.repairer.corruption.listRanges(); len(ranges) != expected {
 		t.Fatalf("the damaged ranges are %v, expected %d", ranges, expected)
 	}
 }

@@ -59,7 +59,7 @@ func writeFixedDocument[T progress | archivedRecord](path string, format durable
 	return durable.WriteDocument(path, format, body)
 }
 
-// readArchivedHeight returns 0 if the file is missing, damaged or of another owner. The copy in progress then counts.
+// readArchivedHeight returns 0 if the file is missing, corrupt or of another owner. The copy in progress then counts.
 func readArchivedHeight(directory string, owner Owner) (uint64, error) {
 	record, err := readExtendedDocument[archivedRecord](getArchivedPath(directory), archivedFormat)
 	if errors.Is(err, ErrCorrupt) || err == nil && record.Owner != owner {

@@ -48,7 +48,7 @@ func TestWrongArchivedHeightHidesNoMissingSegment(t *testing.T) {
 	writeArchived := func(directory string, owner Owner) error {
 		return writeFixedDocument(getArchivedPath(directory), archivedFormat, &archivedRecord{segmentEnd - 1, owner})
 	}
-	for name, writeForeignFiles := range map[string]func(directory string) error{
+	for name, writeMismatchedFiles := range map[string]func(directory string) error{
 		"other party":   func(directory string) error { return writeArchived(directory, otherParty) },
 		"other cluster": func(directory string) error { return writeArchived(directory, otherCluster) },
 		"version 1":     writeArchivedVersion1,
@@ -59,7 +59,7 @@ func TestWrongArchivedHeightHidesNoMissingSegment(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			chain, directory, peers := buildUnscrubbedStore(t)
 			assert.RequireNoError(t, openTestStoreWithPeers(t, directory, peers).Close())
-			assert.RequireNoError(t, errors.Join(writeForeignFiles(directory), os.Remove(getSegmentPath(directory, chainDirectory, 0))))
+			assert.RequireNoError(t, errors.Join(writeMismatchedFiles(directory), os.Remove(getSegmentPath(directory, chainDirectory, 0))))
 			store := openTestStoreWithPeers(t, directory, peers)
 			requireIncomplete(t, store)
 			peers.withholdsBlocks.Store(false)
@@ -123,11 +123,11 @@ func TestChainOfAnotherClusterIsNotReplayed(t *testing.T) {
 	}
 }
 
-func TestLostProgressHidesNoDamage(t *testing.T) {
+func TestLostProgressHidesNoCorruption(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	writeArchivableStore(t, directory)
-	damageBlock(t, directory, 7)
+	corruptBlock(t, directory, 7)
 	flipBit(t, getProgressPath(directory), durable.HeaderSize+1)
 	for range 2 {
 		store := openTestStore(t, directory)
@@ -141,8 +141,8 @@ func TestLostProgressHidesNoDamage(t *testing.T) {
 	}
 }
 
-// writeForeignBlocks stores the blocks [begin, end), which link only to each other.
-func writeForeignBlocks(t *testing.T, directory string, begin, end uint64) {
+// writeMismatchedBlocks stores the blocks [begin, end), which link only to each other.
+func writeMismatchedBlocks(t *testing.T, directory string, begin, end uint64) {
 	table := newTestChainTable(directory)
 	var parent protocol.Digest
 	for height := begin; height < end; height++ {
@@ -154,10 +154,10 @@ func writeForeignBlocks(t *testing.T, directory string, begin, end uint64) {
 	assert.RequireNoError(t, table.Close())
 }
 
-func TestCheckOfForeignBlockSchedulesRepair(t *testing.T) {
+func TestCheckOfMismatchedBlockSchedulesRepair(t *testing.T) {
 	t.Parallel()
 	chain, directory, peers := buildUnscrubbedStore(t)
-	writeForeignBlocks(t, directory, 1, 8)
+	writeMismatchedBlocks(t, directory, 1, 8)
 	peers.withholdsBlocks.Store(false)
 	store := openTestStoreWithPeers(t, directory, peers)
 	store.CheckBlock(7)

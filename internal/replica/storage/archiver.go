@@ -316,7 +316,7 @@ func (a *archiver) listArchive() (bool, error) {
 		a.publishedSequence = 0
 	}
 	absent := slices.DeleteFunc(slices.Collect(current.listObjectsFrom(objectID{})), func(id objectID) bool { return isListed[id] })
-	if err := a.addDamagedObjects(absent); err != nil {
+	if err := a.addCorruptObjects(absent); err != nil {
 		return false, err
 	}
 	err = a.changeLocalCatalog(func(local *localCatalog) {
@@ -331,10 +331,10 @@ func (a *archiver) listArchive() (bool, error) {
 	return false, err
 }
 
-// addDamagedObjects passes over the objects that the catalog does not list as verified.
-func (a *archiver) addDamagedObjects(ids []objectID) error {
+// addCorruptObjects passes over the objects that the catalog does not list as verified.
+func (a *archiver) addCorruptObjects(ids []objectID) error {
 	current, isKnown := a.catalog.current.Load(), map[objectID]bool{}
-	for _, id := range current.Damaged {
+	for _, id := range current.Corrupt {
 		isKnown[id] = true
 	}
 	var added []objectID
@@ -347,23 +347,23 @@ func (a *archiver) addDamagedObjects(ids []objectID) error {
 		return nil
 	}
 	a.logger.Error("found missing or damaged objects in the archive", "object_count", len(added), "first_object", added[0].getName())
-	return a.changeCatalog(func(c *catalog) { c.Damaged = slices.Concat(c.Damaged, added) })
+	return a.changeCatalog(func(c *catalog) { c.Corrupt = slices.Concat(c.Corrupt, added) })
 }
 
-// repairObject attempts the first damaged object. After a failure that becomes the last, so it delays no other.
+// repairObject attempts the first corrupt object. After a failure that becomes the last, so it delays no other.
 func (a *archiver) repairObject() (bool, error) {
 	var suspects []objectID
 	for range len(a.suspects) {
 		suspects = append(suspects, <-a.suspects)
 	}
-	if err := a.addDamagedObjects(suspects); err != nil {
+	if err := a.addCorruptObjects(suspects); err != nil {
 		return false, err
 	}
 	current := a.catalog.current.Load()
-	if len(current.Damaged) == 0 {
+	if len(current.Corrupt) == 0 {
 		return false, nil
 	}
-	id, remaining := current.Damaged[0], slices.Clone(current.Damaged[1:])
+	id, remaining := current.Corrupt[0], slices.Clone(current.Corrupt[1:])
 	var failure error
 	if current.hasObject(id) {
 		failure = a.storeObject(a.newListedWalk(id))
@@ -373,10 +373,10 @@ func (a *archiver) repairObject() (bool, error) {
 	} else {
 		a.logger.Info("repaired an object of the archive", "object", id.getName())
 	}
-	if slices.Equal(remaining, current.Damaged) {
+	if slices.Equal(remaining, current.Corrupt) {
 		return false, failure
 	}
-	return true, errors.Join(failure, a.changeCatalog(func(c *catalog) { c.Damaged = remaining }))
+	return true, errors.Join(failure, a.changeCatalog(func(c *catalog) { c.Corrupt = remaining }))
 }
 
 // getArchiveState returns the status of the archive, and whether the party can rely on it for the records that are not local.
@@ -388,8 +388,8 @@ func (s *Store) getArchiveState() (state status.ArchiveState, isReliable bool) {
 	case a == nil:
 		return status.ArchiveNone, true
 	case a.isFailing.Load():
-		return status.ArchiveFailing, a.isConfirmed.Load() && len(current.Damaged) == 0
-	case !a.isConfirmed.Load() || len(current.Damaged) > 0:
+		return status.ArchiveFailing, a.isConfirmed.Load() && len(current.Corrupt) == 0
+	case !a.isConfirmed.Load() || len(current.Corrupt) > 0:
 		return status.ArchiveVerifying, false
 	default:
 		return status.ArchiveWorking, true

@@ -9,8 +9,8 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 )
 
-// errDamagedChild reports blocks that cannot be fetched yet, because only an intact child authenticates a block.
-var errDamagedChild = errors.New("the next block must be repaired first")
+// errCorruptChild reports blocks that cannot be fetched yet, because only an intact child authenticates a block.
+var errCorruptChild = errors.New("the next block must be repaired first")
 
 // backfillBlocks fetches the blocks that a snapshot sync has skipped, newest first.
 // It continues below them while the stored blocks are of another history.
@@ -40,7 +40,7 @@ func (c *chainStore) backfillBlocks() error {
 				return err
 			}
 		}
-		if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, errDamagedChild) {
+		if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, errCorruptChild) {
 			return err // A peer that was not asked, or has not answered, may hold the block.
 		} else if err != nil {
 			return fmt.Errorf("%w; if the other parties archived the block with an earlier release, one must configure that archive", errors.Join(err, c.recordPeerArchivedHeight()))
@@ -60,8 +60,8 @@ func (c *chainStore) recordPeerArchivedHeight() error {
 	return c.checkWrite(c.progress.saveProgress(func(p *progress) { p.PeerArchivedHeight, p.HighestPeerArchivedHeight = height, height }))
 }
 
-// repairBlocks fetches the damaged blocks of [begin, end). It attempts each gap,
-// whether or not the ones above it could be fetched. It returns errDamagedChild only without another failure.
+// repairBlocks fetches the corrupt blocks of [begin, end). It attempts each gap,
+// whether or not the ones above it could be fetched. It returns errCorruptChild only without another failure.
 func (c *chainStore) repairBlocks(begin, end uint64) (failures error) {
 	if err := c.restoreSegment(begin); err != nil {
 		return err
@@ -83,7 +83,7 @@ func (c *chainStore) repairBlocks(begin, end uint64) (failures error) {
 			end--
 			continue
 		}
-		if _, _, err := c.restoreBlocks(gapBegin, end); errors.Is(err, errDamagedChild) {
+		if _, _, err := c.restoreBlocks(gapBegin, end); errors.Is(err, errCorruptChild) {
 			childErr = err
 		} else {
 			failures = errors.Join(failures, err)
@@ -93,24 +93,24 @@ func (c *chainStore) repairBlocks(begin, end uint64) (failures error) {
 	return cmp.Or(errors.Join(failures, c.ctx.Err()), childErr)
 }
 
-// replaceForeignBlocks fetches those of the blocks [begin, end) that are not ancestors of the
-// ones above them. It schedules the repair of the next lower range if that is foreign too.
-func (c *chainStore) replaceForeignBlocks(begin, end uint64) error {
-	if childHeight := c.findForeignEnd(begin, end); childHeight > begin {
+// replaceMismatchedBlocks fetches those of the blocks [begin, end) that are not ancestors of the
+// ones above them. It schedules the repair of the next lower range if that is mismatched too.
+func (c *chainStore) replaceMismatchedBlocks(begin, end uint64) error {
+	if childHeight := c.findMismatchedEnd(begin, end); childHeight > begin {
 		if _, _, err := c.restoreBlocks(begin, childHeight); err != nil {
 			return err
 		}
 	}
-	// An earlier process may have replaced this range, so the link is checked even if nothing was foreign.
+	// An earlier process may have replaced this range, so the link is checked even if nothing was mismatched.
 	if begin < end && c.explainAbsence(begin-1) == nil && c.verifyBlocks(begin, begin+1, skipThrottling) == nil {
 		c.CheckBlock(begin - 1)
 	}
 	return nil
 }
 
-// findForeignEnd returns the height above the highest of the blocks [begin, end) that is not
+// findMismatchedEnd returns the height above the highest of the blocks [begin, end) that is not
 // the parent of its readable child, or at most begin.
-func (c *chainStore) findForeignEnd(begin, end uint64) uint64 {
+func (c *chainStore) findMismatchedEnd(begin, end uint64) uint64 {
 	cursor, missing := c.blocks.table.NewCursor(), c.progress.current.Load()
 	defer cursor.Close()
 	for end = min(end, c.GetHeight()); end > begin; end-- {
@@ -133,14 +133,14 @@ func (c *chainStore) restoreSegment(height uint64) error {
 func (c *chainStore) restoreBlocks(begin, end uint64) (storedBegin uint64, parent protocol.Digest, err error) {
 	expected, err := c.blocks.readDigest(end - 1)
 	if err = c.checkBlockRead(end, err); errors.Is(err, ErrCorrupt) {
-		return end, parent, fmt.Errorf("fetch block %d: %w", end-1, errDamagedChild)
+		return end, parent, fmt.Errorf("fetch block %d: %w", end-1, errCorruptChild)
 	} else if err != nil {
 		return end, parent, err
 	}
 	// The next process must verify this range: the inventory sees neither a record that a power loss
-	// has zeroed, nor a foreign one below a restored link. The backfill has its own progress.
+	// has zeroed, nor a mismatched one below a restored link. The backfill has its own progress.
 	if !c.progress.current.Load().isMissing(end - 1) {
-		if err := c.checkWrite(c.repairer.saveDamage()); err != nil {
+		if err := c.checkWrite(c.repairer.saveCorruption()); err != nil {
 			return end, parent, err
 		}
 	}

@@ -133,7 +133,7 @@ func (c *chainStore) verifyLink(ctx context.Context, received protocol.Digest, h
 		return nil
 	}
 	<-above.done
-	// The stored child may be foreign, and the received block the true one.
+	// The stored child may be mismatched, and the received block the true one.
 	own, err := c.blocks.readHeader(height)
 	if err == nil && own.Block.ComputeDigest() == received || !c.isDigestProven(height, above.parent) {
 		return ErrUnprovenRequest

@@ -88,7 +88,7 @@ func (b *storedBlock) appendRecord(buffer []byte) ([]byte, error) {
 	}
 	encodedBlock := b.Block.Marshal()
 	if _, err := protocol.ParseBlock(encodedBlock); err != nil {
-		return nil, err // Recovery would take such a block for damage.
+		return nil, err // Recovery would take such a block for corruption.
 	}
 	size := 3 + len(encodedBlock) + 3 + len(b.Certificate) + 1
 	for _, frame := range b.frames {

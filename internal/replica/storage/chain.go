@@ -10,7 +10,7 @@ import (
 )
 
 // chainStore is the chain as its readers see it: each read tells a block that is archived
-// or not fetched yet from a damaged one, and reports the latter to the repairer.
+// or not fetched yet from a corrupt one, and reports the latter to the repairer.
 type chainStore struct {
 	*environment
 	repairer *repairer
@@ -117,10 +117,10 @@ func (c *chainStore) readBlockRecords(requested RecordRange, byteLimit int) ([][
 	})
 }
 
-// checkMessageRead is checkBlockRead, and also retries a range that waits for its child, since this damage may be new.
+// checkMessageRead is checkBlockRead, and also retries a range that waits for its child, since this corruption may be new.
 func (c *chainStore) checkMessageRead(height uint64, err error) error {
 	if err = c.checkBlockRead(height, err); errors.Is(err, ErrCorrupt) {
-		c.repairer.damage.resumeRepair(dataRange{blockRange, height / blocksPerRange})
+		c.repairer.corruption.resumeRepair(dataRange{blockRange, height / blocksPerRange})
 	}
 	return err
 }

@@ -20,11 +20,11 @@ func (c *chainStore) verifyRange(number uint64, throttle throttleFunc) error {
 func (c *chainStore) repairRange(number uint64) error {
 	begin, end := c.getRetainedBlocks(number)
 	gapErr := c.repairBlocks(begin, end)
-	// The range below can proceed even if another gap keeps this one damaged.
+	// The range below can proceed even if another gap keeps this one corrupt.
 	if _, err := c.blocks.readHeader(begin); err == nil && number > 0 {
-		c.repairer.damage.resumeRepair(dataRange{blockRange, number - 1})
+		c.repairer.corruption.resumeRepair(dataRange{blockRange, number - 1})
 	}
-	if err := cmp.Or(c.replaceForeignBlocks(begin, end), gapErr); err != nil {
+	if err := cmp.Or(c.replaceMismatchedBlocks(begin, end), gapErr); err != nil {
 		return err
 	}
 	return c.verifyRange(number, skipThrottling)
@@ -35,36 +35,36 @@ func (c *chainStore) getRetainedBlocks(number uint64) (begin, end uint64) {
 	return max(number*blocksPerRange, c.getArchivedHeight()+1), min((number+1)*blocksPerRange, c.GetHeight()+1)
 }
 
-// foreignBlockError reports an intact block that is not the parent of the next one. One
+// blockMismatchError reports an intact block that is not the parent of the next one. One
 // of them is from a file of another cluster or history.
-type foreignBlockError struct{ height uint64 }
+type blockMismatchError struct{ height uint64 }
 
-func (e *foreignBlockError) Error() string {
+func (e *blockMismatchError) Error() string {
 	return fmt.Sprintf("%v: block %d is not the parent of the next stored block", ErrCorrupt, e.height)
 }
 
-func (*foreignBlockError) Unwrap() error { return ErrCorrupt }
+func (*blockMismatchError) Unwrap() error { return ErrCorrupt }
 
 // checkParentLink passes over a block at height, or its child, that is unreadable.
 func checkParentLink(reader recordReader, height uint64) error {
 	parent, parentErr := readBlockHeader(reader, height)
 	child, childErr := readBlockHeader(reader, height+1)
 	if parentErr == nil && childErr == nil && parent.Block.ComputeDigest() != child.Block.Parent {
-		return &foreignBlockError{height}
+		return &blockMismatchError{height}
 	}
 	return nil
 }
 
-// CheckBlock schedules a repair if the block at height is damaged, or is not the parent of the next one.
+// CheckBlock schedules a repair if the block at height is corrupt, or is not the parent of the next one.
 func (c *chainStore) CheckBlock(height uint64) {
 	if checkHeight(height, c.GetHeight()) == nil {
 		_ = c.checkBlockRead(height, c.verifyBlocks(height, height+1, skipThrottling))
 	}
 }
 
-// verifyBlocks returns the first damage of the blocks [begin, end) or else, since a child
-// authenticates its parent, the highest foreignBlockError. It skips the missing blocks.
-func (c *chainStore) verifyBlocks(begin, end uint64, throttle throttleFunc) (foreignErr error) {
+// verifyBlocks returns the first corruption of the blocks [begin, end) or else, since a child
+// authenticates its parent, the highest blockMismatchError. It skips the missing blocks.
+func (c *chainStore) verifyBlocks(begin, end uint64, throttle throttleFunc) (mismatchErr error) {
 	cursor := c.blocks.table.NewCursor()
 	defer cursor.Close()
 	missing := c.progress.current.Load()
@@ -83,14 +83,14 @@ func (c *chainStore) verifyBlocks(begin, end uint64, throttle throttleFunc) (for
 			return err
 		}
 		if parent != nil && parent.ComputeDigest() != header.Block.Parent {
-			foreignErr = &foreignBlockError{parent.Height}
+			mismatchErr = &blockMismatchError{parent.Height}
 		}
 		parent = header.Block
 	}
 	if parent == nil || end > c.GetHeight() || missing.isMissing(end) {
-		return foreignErr
+		return mismatchErr
 	}
-	return cmp.Or(checkParentLink(cursor, end-1), foreignErr)
+	return cmp.Or(checkParentLink(cursor, end-1), mismatchErr)
 }
 
 // verifyBlockRecord checks a record against the digest of its block, and returns that with canonical frames.
@@ -120,7 +120,7 @@ func (c *chainStore) visitAncestors(lowestHeight uint64, visit func(*protocol.Bl
 	for child.Height > lowestHeight && c.ctx.Err() == nil {
 		header, err := readBlockHeader(cursor, child.Height-1)
 		if err == nil && header.Block.ComputeDigest() != child.Parent {
-			err = &foreignBlockError{child.Height - 1}
+			err = &blockMismatchError{child.Height - 1}
 		}
 		if err != nil {
 			return c.checkBlockRead(child.Height-1, err)

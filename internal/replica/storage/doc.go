@@ -1,6 +1,6 @@
 // Package storage keeps a replica's finalized blocks, its log with the salts and attachments of the
 // entries, the request ID index and snapshots. It verifies them in the background, and restores
-// what is missing or damaged from the peers. docs/design/storage.md explains why that is safe, and
+// what is missing or corrupt from the peers. docs/design/storage.md explains why that is safe, and
 // docs/reference/formats.md has the version of each file.
 //
 // The store is private: its files have mode 0600, and one process at a time can open it. All reads
@@ -16,7 +16,7 @@
 // and set its slot.
 //
 // A segment that begins under block version 5 also has the cluster ID and its table in its header
-// and in that seed, so a file of another cluster is ordinary damage. Each sync checks that the path
+// and in that seed, so a file of another cluster is ordinary corruption. Each sync checks that the path
 // of every written segment still names the open file, and otherwise copies the records there. These
 // are the tables:
 //
@@ -45,7 +45,7 @@
 //
 //   - progress has the blocks that are yet to be fetched, the position of the scrubber, the
 //     archived heights, and the cluster and party that own the store.
-//   - damaged has the ranges that are not repaired yet.
+//   - corrupt has the ranges that are not repaired yet.
 //   - attachment-list has the indexes of the attachments, with the tree head that they cover.
 //   - checkpoint has a cosigned checkpoint that covers all ceremony entries, so that after a start
 //     the signers can rebuild their shares while the replica catches up. If it is unusable, or a
@@ -89,10 +89,10 @@
 // # Repair
 //
 // The scrubber verifies the tables, the index and the snapshots at a limited rate, and continues
-// after a restart where it was. Any other read finds damage too. Each damaged range has its own
+// after a restart where it was. Any other read finds corruption too. Each corrupt range has its own
 // backoff, and at most one of the maxRunningRepairs repairs is in the chain. So neither a long gap
 // nor a block that no peer can supply delays a repair that applying a block needs. A range counts
-// as repaired once it has been read back. Damaged files of the newest snapshot are written again
+// as repaired once it has been read back. Corrupt files of the newest snapshot are written again
 // from memory.
 //
 // The scrubber can need days to reach a segment, so completeness rests on an inventory of the files
@@ -101,18 +101,18 @@
 // modification time changes. Each status examines up to 2,048 files, and a larger store is examined
 // in the background. The inventory does not read all records, and signing does not wait for it.
 //
-// # Damage at a start
+// # Corruption at a start
 //
 //   - After a crash, the chain ends before its first incomplete block.
 //   - If a run or the manifest of the index is missing, the entries from the first affected one are
 //     indexed again.
-//   - If progress or damaged is unusable, all blocks up to the snapshot count as missing until they
+//   - If progress or corrupt is unusable, all blocks up to the snapshot count as missing until they
 //     are verified or fetched.
-//   - If a snapshot is damaged, the previous one is used. Without any, the chain is replayed or a
+//   - If a snapshot is corrupt, the previous one is used. Without any, the chain is replayed or a
 //     peer's snapshot is taken. A snapshot that fails with EIO stays on disk until a later one is
 //     intact. If no party could read one, restart the replicas once the error has ended.
-//   - If every snapshot needs a damaged page, the start waits for that page from a peer. If four
-//     peers lack it, those snapshots count as damaged.
+//   - If every snapshot needs a corrupt page, the start waits for that page from a peer. If four
+//     peers lack it, those snapshots count as corrupt.
 //   - The replica refuses to start with only another cluster's snapshots or progress, or with a
 //     file of another format version. It keeps such files.
 //

@@ -34,7 +34,7 @@ type environment struct {
 	permits [reachCount]chan struct{}
 	// version5Height is that of the first block of version 5, or 0 until its rules entry is appended.
 	version5Height atomic.Uint64
-	// discardedFiles describes the damaged files that Open and Start found.
+	// discardedFiles describes the corrupt files that Open and Start found.
 	discardedFiles error
 
 	// ctx ends the background work, and the waits for a repair.

@@ -306,8 +306,8 @@ func flipBit(t testing.TB, path string, offset int64) {
 	assert.RequireNoError(t, err)
 }
 
-// damageBlock flips a bit of the offset in the block's slot.
-func damageBlock(t testing.TB, directory string, height uint64) {
+// corruptBlock flips a bit of the offset in the block's slot.
+func corruptBlock(t testing.TB, directory string, height uint64) {
 	const slotSize = 12
 	path := getSegmentPath(directory, chainDirectory, int(height/segmentEnd))
 	flipBit(t, path, durable.HeaderSize+int64(height%segmentEnd)*slotSize+7)

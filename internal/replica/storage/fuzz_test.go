@@ -54,13 +54,13 @@ func FuzzParseBlockRecord(f *testing.F) {
 }
 
 func FuzzParseCatalog(f *testing.F) {
-	f.Add((&catalog{Chain: []chainSegment{{IsVerified: true}}, Damaged: []objectID{{TableBlocks, 0}}}).marshalFields())
+	f.Add((&catalog{Chain: []chainSegment{{IsVerified: true}}, Corrupt: []objectID{{TableBlocks, 0}}}).marshalFields())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		parsed, err := parseCatalog(data)
 		if err != nil {
 			return
 		}
-		for _, id := range parsed.Damaged {
+		for _, id := range parsed.Corrupt {
 			parsed.hasObject(id)
 		}
 		if len(parsed.marshalFields()) != len(data) {

@@ -26,14 +26,14 @@ func (p *gapPeers) FetchRecords(ctx context.Context, requested RecordRange, veri
 	return p.testPeers.FetchRecords(ctx, requested, verify)
 }
 
-const damagedBegin, damagedEnd = blocksPerRange - 10, 2*blocksPerRange + 10
+const corruptBegin, corruptEnd = blocksPerRange - 10, 2*blocksPerRange + 10
 
-// openStoreWithGap returns a store without background tasks, whose blocks [damagedBegin, damagedEnd) are damaged.
+// openStoreWithGap returns a store without background tasks, whose blocks [corruptBegin, corruptEnd) are corrupt.
 func openStoreWithGap(t *testing.T) (*Store, *gapPeers) {
-	_, intact := buildStoreWithForeignBlocks(t)
+	_, intact := buildStoreWithMismatchedBlocks(t)
 	directory, peers := copyDirectory(t, intact.source.directory), &gapPeers{testPeers: intact}
-	for height := uint64(damagedBegin); height < damagedEnd; height++ {
-		damageBlock(t, directory, height)
+	for height := uint64(corruptBegin); height < corruptEnd; height++ {
+		corruptBlock(t, directory, height)
 	}
 	store := assert.RequireValue(openWithLimits(t.Context(), directory, Options{Owner: testOwner, Peers: peers, Logger: slog.New(slog.DiscardHandler)}, testLimits))
 	t.Cleanup(func() { _ = store.Close() })
@@ -42,8 +42,8 @@ func openStoreWithGap(t *testing.T) (*Store, *gapPeers) {
 
 // attemptRepairs makes up to attemptCount attempts without their delays, and returns their ranges.
 func attemptRepairs(store *Store, attemptCount int) (attempted []dataRange) {
-	for target, _, found := store.repairer.damage.selectRange(); found && len(attempted) < attemptCount; target, _, found = store.repairer.damage.selectRange() {
-		store.repairer.damage.startRepair(target)
+	for target, _, found := store.repairer.corruption.selectRange(); found && len(attempted) < attemptCount; target, _, found = store.repairer.corruption.selectRange() {
+		store.repairer.corruption.startRepair(target)
 		store.repairer.attemptRepair(target)
 		attempted = append(attempted, target)
 	}
@@ -53,49 +53,49 @@ func attemptRepairs(store *Store, attemptCount int) (attempted []dataRange) {
 func TestOnlyHighestRangeOfUnavailableGapIsRetried(t *testing.T) {
 	t.Parallel()
 	store, peers := openStoreWithGap(t)
-	peers.refusedHeight = damagedEnd - 1
+	peers.refusedHeight = corruptEnd - 1
 	assert.RequireNoError(t, store.scrubber.scrubRanges(skipThrottling))
-	attemptRepairs(store, store.repairer.damage.countRanges())
-	expected := dataRange{blockRange, damagedEnd / blocksPerRange}
+	attemptRepairs(store, store.repairer.corruption.countRanges())
+	expected := dataRange{blockRange, corruptEnd / blocksPerRange}
 	if retried := attemptRepairs(store, 5); !slices.Equal(retried, slices.Repeat([]dataRange{expected}, 5)) {
 		t.Errorf("the retried ranges are %v, expected only %v", retried, expected)
 	}
 	peers.refusedHeight = 0
-	attemptRepairs(store, store.repairer.damage.countRanges())
-	assert.RequireNoError(t, store.verifyBlocks(1, foreignEnd, skipThrottling))
+	attemptRepairs(store, store.repairer.corruption.countRanges())
+	assert.RequireNoError(t, store.verifyBlocks(1, mismatchedEnd, skipThrottling))
 }
 
 func TestUnavailableBlockAboveGapDoesNotStopItsRepair(t *testing.T) {
 	t.Parallel()
 	store, peers := openStoreWithGap(t)
-	peers.refusedHeight = damagedEnd + 5
-	damageBlock(t, store.directory, peers.refusedHeight)
-	store.CheckBlock(damagedBegin)
+	peers.refusedHeight = corruptEnd + 5
+	corruptBlock(t, store.directory, peers.refusedHeight)
+	store.CheckBlock(corruptBegin)
 	attemptRepairs(store, 30)
-	assert.RequireNoError(t, store.verifyBlocks(1, damagedEnd, skipThrottling))
+	assert.RequireNoError(t, store.verifyBlocks(1, corruptEnd, skipThrottling))
 }
 
 // The progress of the backfill does not cover a write above the missing blocks, which a power loss can tear.
-func TestBackfillLeavesDamagedBlocksToTheRepair(t *testing.T) {
+func TestBackfillLeavesCorruptBlocksToTheRepair(t *testing.T) {
 	t.Parallel()
 	store, peers := openStoreWithGap(t)
-	damageBlock(t, store.directory, damagedBegin-1)
-	assert.RequireNoError(t, store.progress.saveProgress(func(p *progress) { p.addMissingBlocks(1, damagedBegin) }))
+	corruptBlock(t, store.directory, corruptBegin-1)
+	assert.RequireNoError(t, store.progress.saveProgress(func(p *progress) { p.addMissingBlocks(1, corruptBegin) }))
 	if err := store.backfillBlocks(); err == nil || len(peers.requestedHeights) > 0 {
 		t.Fatalf("the backfill requested the heights %v and returned %v, expected no request and an error", peers.requestedHeights, err)
 	}
 	attemptRepairs(store, 30)
 	assert.RequireNoError(t, store.backfillBlocks())
-	assert.RequireNoError(t, store.verifyBlocks(1, foreignEnd, skipThrottling))
+	assert.RequireNoError(t, store.verifyBlocks(1, mismatchedEnd, skipThrottling))
 }
 
-func TestLaterDamageBelowUnavailableGapIsRepaired(t *testing.T) {
+func TestLaterCorruptionBelowUnavailableGapIsRepaired(t *testing.T) {
 	t.Parallel()
 	store, peers := openStoreWithGap(t)
-	peers.refusedHeight = damagedEnd - 1
-	store.CheckBlock(damagedBegin)
+	peers.refusedHeight = corruptEnd - 1
+	store.CheckBlock(corruptBegin)
 	attemptRepairs(store, 10)
-	damageBlock(t, store.directory, 100)
+	corruptBlock(t, store.directory, 100)
 	_, _, err := store.ReadBlock(100)
 	assert.CheckErrorText(t, err, "fails its checksum")
 	attemptRepairs(store, 10)
@@ -111,27 +111,27 @@ func (p honestPeers) FetchRecords(_ context.Context, requested RecordRange, veri
 	return records, verify(records)
 }
 
-func restoreBelowForeignChild(t *testing.T, isDamaged bool) error {
-	directory, peers := buildStoreWithForeignBlocks(t)
-	if isDamaged {
-		damageBlock(t, directory, foreignBegin-1)
+func restoreBelowMismatchedChild(t *testing.T, isCorrupt bool) error {
+	directory, peers := buildStoreWithMismatchedBlocks(t)
+	if isCorrupt {
+		corruptBlock(t, directory, mismatchedBegin-1)
 	}
 	store := assert.RequireValue(openWithLimits(t.Context(), directory, Options{Owner: testOwner, Peers: honestPeers{peers}, Logger: slog.New(slog.DiscardHandler)}, testLimits))
 	t.Cleanup(func() { _ = store.Close() })
-	_, _, err := store.restoreBlocks(foreignBegin-1, foreignBegin)
+	_, _, err := store.restoreBlocks(mismatchedBegin-1, mismatchedBegin)
 	return err
 }
 
-func TestForeignChildCausesNoBlameOfPeers(t *testing.T) {
+func TestMismatchedChildCausesNoBlameOfPeers(t *testing.T) {
 	t.Parallel()
-	if err := restoreBelowForeignChild(t, false); !errors.Is(err, ErrUnprovenRequest) {
+	if err := restoreBelowMismatchedChild(t, false); !errors.Is(err, ErrUnprovenRequest) {
 		t.Errorf("error is %v, expected ErrUnprovenRequest", err)
 	}
 }
 
-func TestForeignChildAboveDamageCausesNoBlameOfPeers(t *testing.T) {
+func TestMismatchedChildAboveCorruptionCausesNoBlameOfPeers(t *testing.T) {
 	t.Parallel()
-	if err := restoreBelowForeignChild(t, true); !errors.Is(err, ErrUnprovenRequest) {
+	if err := restoreBelowMismatchedChild(t, true); !errors.Is(err, ErrUnprovenRequest) {
 		t.Errorf("error is %v, expected ErrUnprovenRequest", err)
 	}
 }
@@ -160,15 +160,15 @@ func TestOnlyProvenChildCausesBlameOfPeer(t *testing.T) {
 	const requestedHeight, lastHeight = 2, 8
 	for name, test := range map[string]struct {
 		certificates                  map[uint64]string
-		damagedHeight, unlinkedHeight uint64
+		corruptHeight, unlinkedHeight uint64
 		isMalformed, expectsBlame     bool
 	}{
-		"certified child":              {certificates: map[uint64]string{3: validCertificate}, damagedHeight: 4, expectsBlame: true},
-		"certified descendant":         {certificates: map[uint64]string{5: validCertificate}, damagedHeight: 6, expectsBlame: true},
+		"certified child":              {certificates: map[uint64]string{3: validCertificate}, corruptHeight: 4, expectsBlame: true},
+		"certified descendant":         {certificates: map[uint64]string{5: validCertificate}, corruptHeight: 6, expectsBlame: true},
 		"ancestor of the last block":   {expectsBlame: true},
-		"malformed response":           {damagedHeight: 4, isMalformed: true, expectsBlame: true},
-		"foreign certificate":          {certificates: map[uint64]string{3: "foreign"}, damagedHeight: 4},
-		"certificate above damage":     {certificates: map[uint64]string{5: validCertificate}, damagedHeight: 4},
+		"malformed response":           {corruptHeight: 4, isMalformed: true, expectsBlame: true},
+		"foreign certificate":          {certificates: map[uint64]string{3: "foreign"}, corruptHeight: 4},
+		"certificate above damage":     {certificates: map[uint64]string{5: validCertificate}, corruptHeight: 4},
 		"certificate of another chain": {certificates: map[uint64]string{5: validCertificate}, unlinkedHeight: 5},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -186,9 +186,9 @@ func TestOnlyProvenChildCausesBlameOfPeer(t *testing.T) {
 			}
 			store.SaveSnapshot(lastHeight, nil)
 			assert.RequireNoError(t, store.Close())
-			damageBlock(t, directory, requestedHeight)
-			if test.damagedHeight > 0 {
-				damageBlock(t, directory, test.damagedHeight)
+			corruptBlock(t, directory, requestedHeight)
+			if test.corruptHeight > 0 {
+				corruptBlock(t, directory, test.corruptHeight)
 			}
 			record := assert.RequireValue((&storedBlock{FinalizedBlock: newEmptyBlock(requestedHeight)}).marshalRecord())
 			if test.isMalformed {

@@ -55,7 +55,7 @@ func newHeldChunks(directory string, limits heldLimits, pinTimeMS uint64) *heldC
 	return h
 }
 
-// loadSegments passes over damaged records, which can be fetched again.
+// loadSegments passes over corrupt records, which can be fetched again.
 func (h *heldChunks) loadSegments(pinTimeMS uint64) error {
 	segments, err := h.table.ListSegments()
 	if err != nil && !errors.Is(err, os.ErrNotExist) {

@@ -60,7 +60,7 @@ func TestHeldEntriesSurvivePowerLoss(t *testing.T) {
 	chain.requireJoiner(t, store, 90)
 }
 
-func TestDamagedHeldChunkIsFetchedAgain(t *testing.T) {
+func TestCorruptHeldChunkIsFetchedAgain(t *testing.T) {
 	chain, directory := newVersion5Chain(32, 20), t.TempDir()
 	source := openTestStore(t, chain.buildStore(t, 20))
 	copyTestSnapshot(t, source, 20, directory)

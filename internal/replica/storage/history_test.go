@@ -57,8 +57,8 @@ func listFiles(t *testing.T, directory, suffix string) []string {
 	return slices.Sorted(maps.Keys(listFileSizes(t, directory, suffix)))
 }
 
-// damageRandomFiles prefers the newest file of each kind, on which a start depends most.
-func damageRandomFiles(t *testing.T, random *rand.Rand, directory string) {
+// corruptRandomFiles prefers the newest file of each kind, on which a start depends most.
+func corruptRandomFiles(t *testing.T, random *rand.Rand, directory string) {
 	for _, suffix := range []string{".snapshot", ".snapshot", ".run", ".run", ".filter", ".segment", ""} {
 		names := listFiles(t, directory, suffix)
 		if len(names) == 0 || random.IntN(3) == 0 {
@@ -78,9 +78,9 @@ func damageRandomFiles(t *testing.T, random *rand.Rand, directory string) {
 	}
 }
 
-// Each round cuts the power, may install a snapshot, damages several files and then
+// Each round cuts the power, may install a snapshot, corrupts several files and then
 // replays. A third of the stores start with another history.
-func TestIndexIsCompleteAfterDamageCrashesAndSnapshots(t *testing.T) {
+func TestIndexIsCompleteAfterCorruptionCrashesAndSnapshots(t *testing.T) {
 	chain := newTestChain(20, 80)
 	source := openTestStore(t, chain.buildStoreWithSnapshots(t))
 	for seed := range suite.SelectCount(3, 18) {
@@ -93,7 +93,7 @@ func TestIndexIsCompleteAfterDamageCrashesAndSnapshots(t *testing.T) {
 			}
 			if seed%3 == 0 {
 				assert.RequireNoError(t, os.CopyFS(directory, os.DirFS(newTestChain(21, 10+random.IntN(90)).buildStoreWithSnapshots(t))))
-				damageRandomFiles(t, random, directory)
+				corruptRandomFiles(t, random, directory)
 				installSnapshot()
 			}
 			for range 4 {
@@ -113,14 +113,14 @@ func TestIndexIsCompleteAfterDamageCrashesAndSnapshots(t *testing.T) {
 				if store.GetHeight() < 50 && random.IntN(3) == 0 {
 					installSnapshot()
 				}
-				damageRandomFiles(t, random, directory)
+				corruptRandomFiles(t, random, directory)
 			}
 		})
 	}
 }
 
-// The index is ahead of the log after the fallback, and a lookup during the replay finds its damage.
-func TestDamagedSnapshotAndRunLoseNoRequestID(t *testing.T) {
+// The index is ahead of the log after the fallback, and a lookup during the replay finds its corruption.
+func TestCorruptSnapshotAndRunLoseNoRequestID(t *testing.T) {
 	chain := newTestChain(22, 30)
 	directory := chain.buildStoreWithSnapshots(t)
 	peers := newTestPeers(t, openTestStore(t, copyDirectory(t, directory)))
@@ -150,7 +150,7 @@ func TestSnapshotReplacesForgedHistory(t *testing.T) {
 	}
 }
 
-func TestDamagedSnapshotsOfRunningStoreAreRepaired(t *testing.T) {
+func TestCorruptSnapshotsOfRunningStoreAreRepaired(t *testing.T) {
 	t.Parallel()
 	directory, sizes := newTestChain(23, 30).buildStoreWithSnapshots(t), testLimits
 	sizes.snapshotScrubInterval = time.Second
@@ -167,7 +167,7 @@ func TestDamagedSnapshotsOfRunningStoreAreRepaired(t *testing.T) {
 	}
 }
 
-func TestCheckFilesReportsDamageThatOpenTolerates(t *testing.T) {
+func TestCheckFilesReportsCorruptionThatOpenTolerates(t *testing.T) {
 	intact := newTestChain(24, 25).buildStoreWithSnapshots(t)
 	runName := listFiles(t, intact, ".run")[0]
 	for name, test := range map[string]struct {
@@ -204,15 +204,15 @@ func TestPairsAreReadCompletelyOrNotAtAll(t *testing.T) {
 	}
 }
 
-const foreignBegin, foreignEnd = 500, 2*blocksPerRange + 100
+const mismatchedBegin, mismatchedEnd = 500, 2*blocksPerRange + 100
 
-// buildStoreWithForeignBlocks returns a closed store whose blocks [foreignBegin, foreignEnd) are of
+// buildStoreWithMismatchedBlocks returns a closed store whose blocks [mismatchedBegin, mismatchedEnd) are of
 // another history. They are intact, link to each other and span three ranges.
-func buildStoreWithForeignBlocks(t *testing.T) (string, *testPeers) {
+func buildStoreWithMismatchedBlocks(t *testing.T) (string, *testPeers) {
 	buildChain := func(timestampMS uint64) (directory string) {
 		directory = t.TempDir()
 		store := openTestStore(t, directory)
-		for height := uint64(1); height <= foreignEnd; height++ {
+		for height := uint64(1); height <= mismatchedEnd; height++ {
 			block := newEmptyBlock(height)
 			block.Block.TimestampMS = timestampMS
 			if height > 1 {
@@ -220,15 +220,15 @@ func buildStoreWithForeignBlocks(t *testing.T) (string, *testPeers) {
 			}
 			assert.RequireNoError(t, store.AppendBlock(block, nil))
 		}
-		store.SaveSnapshot(foreignEnd, nil)
+		store.SaveSnapshot(mismatchedEnd, nil)
 		assert.RequireNoError(t, store.Close())
 		return directory
 	}
 	directory := buildChain(1)
 	peers := newTestPeers(t, openTestStore(t, copyDirectory(t, directory)))
-	table, foreign := newTestChainTable(directory), newTestChainTable(buildChain(2))
-	for height := uint64(foreignBegin); height < foreignEnd; height++ {
-		assert.RequireNoError(t, table.Put(height, assert.RequireValue(foreign.Read(height))))
+	table, mismatched := newTestChainTable(directory), newTestChainTable(buildChain(2))
+	for height := uint64(mismatchedBegin); height < mismatchedEnd; height++ {
+		assert.RequireNoError(t, table.Put(height, assert.RequireValue(mismatched.Read(height))))
 	}
 	assert.RequireNoError(t, table.Close())
 	return directory, peers
@@ -237,7 +237,7 @@ func buildStoreWithForeignBlocks(t *testing.T) (string, *testPeers) {
 func waitForReplacedBlocks(t *testing.T, store *Store) {
 	t.Helper()
 	waitUntil(t, func() error {
-		for height := uint64(1); height < foreignEnd; height++ {
+		for height := uint64(1); height < mismatchedEnd; height++ {
 			if header, err := store.ReadHeader(height); err != nil || header.Block.TimestampMS != 1 {
 				return fmt.Errorf("block %d is %+v with error %w", height, header.Block, err)
 			}
@@ -247,37 +247,37 @@ func waitForReplacedBlocks(t *testing.T, store *Store) {
 	waitForRepairs(t, store)
 }
 
-func TestForeignBlocksAreReplaced(t *testing.T) {
+func TestMismatchedBlocksAreReplaced(t *testing.T) {
 	t.Parallel()
-	directory, peers := buildStoreWithForeignBlocks(t)
+	directory, peers := buildStoreWithMismatchedBlocks(t)
 	waitForReplacedBlocks(t, openTestStoreWithPeers(t, directory, peers))
 }
 
-func TestDamagedForeignBlockIsReplaced(t *testing.T) {
+func TestCorruptMismatchedBlockIsReplaced(t *testing.T) {
 	t.Parallel()
 	for _, height := range []uint64{blocksPerRange + 500, blocksPerRange, blocksPerRange - 1} {
 		t.Run(fmt.Sprint(height), func(t *testing.T) {
 			t.Parallel()
-			directory, peers := buildStoreWithForeignBlocks(t)
+			directory, peers := buildStoreWithMismatchedBlocks(t)
 			skipScrubPass(t, directory)
 			table := newTestChainTable(directory)
 			assert.RequireNoError(t, errors.Join(table.Put(height, []byte("damaged")), table.Close()))
 			store := openTestStoreWithPeers(t, directory, peers)
-			store.CheckBlock(foreignEnd - 1)
+			store.CheckBlock(mismatchedEnd - 1)
 			waitForRepairs(t, store)
-			assert.RequireNoError(t, store.verifyBlocks(1, foreignEnd, skipThrottling))
+			assert.RequireNoError(t, store.verifyBlocks(1, mismatchedEnd, skipThrottling))
 		})
 	}
 }
 
-func TestRestartResumesReplacementOfForeignBlocks(t *testing.T) {
+func TestRestartResumesReplacementOfMismatchedBlocks(t *testing.T) {
 	t.Parallel()
-	directory, peers := buildStoreWithForeignBlocks(t)
+	directory, peers := buildStoreWithMismatchedBlocks(t)
 	skipScrubPass(t, directory)
 	// Without its background tasks, the store leaves the files of one that was killed after one repair.
-	store, highest := openTestStore(t, directory), dataRange{blockRange, foreignEnd / blocksPerRange}
+	store, highest := openTestStore(t, directory), dataRange{blockRange, mismatchedEnd / blocksPerRange}
 	store.peers = peers
-	store.repairer.damage.addRange(highest)
+	store.repairer.corruption.addRange(highest)
 	assert.RequireNoError(t, errors.Join(store.chainStore.repairRange(highest.number), store.Close()))
 	waitForReplacedBlocks(t, openTestStoreWithPeers(t, directory, peers))
 }

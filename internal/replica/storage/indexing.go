@@ -55,7 +55,7 @@ type requestIndex struct {
 	// The writer sets it before that entry is readable, and each later snapshot holds it.
 	canonicalKeysBegin atomic.Uint64
 	// needsIndexScrub is set while only the previous process knew which run of the index is
-	// damaged. After Open it belongs to repairRange.
+	// corrupt. After Open it belongs to repairRange.
 	needsIndexScrub bool
 }
 
@@ -106,7 +106,7 @@ func (x *requestIndex) waitForDurableIndex(size uint64) error {
 	return x.ids.WaitDurable(size)
 }
 
-// checkIndexRuns schedules the repair of any damaged run.
+// checkIndexRuns schedules the repair of any corrupt run.
 func (x *requestIndex) checkIndexRuns() {
 	_ = x.checkIndexRead(errors.Join(x.ids.CheckRuns(), x.getLiveIndex().CheckRuns()))
 }
@@ -115,7 +115,7 @@ func (x *requestIndex) checkIndexRead(err error) error {
 	return x.repairer.checkRead(dataRange{kind: indexRange}, err)
 }
 
-// countRanges is 1, because ids tracks its damaged runs itself.
+// countRanges is 1, because ids tracks its corrupt runs itself.
 func (x *requestIndex) countRanges() uint64 { return 1 }
 
 func (x *requestIndex) verifyRange(_ uint64, throttle throttleFunc) error {
@@ -239,7 +239,7 @@ func (x *requestIndex) verifyUnsaltedRuns() error {
 }
 
 // countUnindexedSamples looks up the last requests of covered. It does not wait for peers,
-// and passes over damaged and archived entries.
+// and passes over corrupt and archived entries.
 func (x *requestIndex) countUnindexedSamples(covered idindex.Range) (missingCount int, err error) {
 	var pairs []idindex.Pair
 	for end := covered.End; end > covered.Begin && len(pairs) < sampledPairCount && covered.End-end < entriesPerRange; {

@@ -283,7 +283,7 @@ func (v *inventory) checkChainSegment(number uint64) error {
 
 // checkChainEnd fails if a file of another history has replaced the last segment, which has no
 // next one to reveal that. The store appends to such a file, so it compares the last block of the
-// previous pass. The repair starts from the highest foreign block, which is that one or a later one.
+// previous pass. The repair starts from the highest mismatched block, which is that one or a later one.
 func (v *inventory) checkChainEnd() error {
 	expected, last := v.verifiedBlock, v.chain.blocks.last.Load().Block
 	if v.chain.explainAbsence(expected.Height) == nil {

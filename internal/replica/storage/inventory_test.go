@@ -94,9 +94,9 @@ func TestTruncationUnderRunningStoreEndsCompleteness(t *testing.T) {
 	requireIncomplete(t, store)
 }
 
-func TestRestartKeepsKnownDamage(t *testing.T) {
+func TestRestartKeepsKnownCorruption(t *testing.T) {
 	t.Parallel()
-	for _, isListDamaged := range []bool{false, true} {
+	for _, isListCorrupt := range []bool{false, true} {
 		chain, directory, peers := buildUnscrubbedStore(t)
 		const firstRecordOffset = durable.HeaderSize + 12*segmentEnd
 		flipBit(t, getSegmentPath(directory, chainDirectory, 0), firstRecordOffset)
@@ -104,8 +104,8 @@ func TestRestartKeepsKnownDamage(t *testing.T) {
 		_, _, err := store.ReadBlock(1)
 		assert.CheckErrorText(t, err, "fails its checksum")
 		assert.RequireNoError(t, store.Close())
-		if isListDamaged {
-			flipBit(t, getDamagedPath(directory), durable.HeaderSize)
+		if isListCorrupt {
+			flipBit(t, getCorruptPath(directory), durable.HeaderSize)
 		}
 		skipScrubPass(t, directory)
 		store = openTestStoreWithPeers(t, directory, peers)
@@ -122,7 +122,7 @@ func TestRestartResumesRepairOfIndex(t *testing.T) {
 	flipBit(t, filepath.Join(directory, listFiles(t, directory, ".run")[0]), 1030)
 	store := openTestStore(t, directory)
 	assert.CheckErrorText(t, store.checkIndexRead(store.CheckFiles(t.Context())), "fails its checksum")
-	assert.RequireNoError(t, errors.Join(store.repairer.saveDamage(), store.Close()))
+	assert.RequireNoError(t, errors.Join(store.repairer.saveCorruption(), store.Close()))
 	store = openTestStoreWithPeers(t, directory, peers)
 	waitForCompleteness(t, store, true)
 	assert.RequireNoError(t, store.CheckFiles(t.Context()))
@@ -201,7 +201,7 @@ func TestUnstartedStoreWithoutOldSegmentIsNotComplete(t *testing.T) {
 	assert.RequireNoError(t, os.Remove(getSegmentPath(directory, chainDirectory, 0)))
 	store := assert.RequireValue(openWithLimits(t.Context(), directory, Options{Owner: testOwner, Logger: slog.New(slog.DiscardHandler)}, testLimits))
 	defer store.Close()
-	if status := store.GetStatus(); status.IsComplete || status.DamagedRangeCount != 1 {
+	if status := store.GetStatus(); status.IsComplete || status.CorruptRangeCount != 1 {
 		t.Errorf("the status is %+v, expected an incomplete store with 1 damaged range", status)
 	}
 }
@@ -261,16 +261,16 @@ func TestFetchTimeoutMakesNoStoreComplete(t *testing.T) {
 	requireIncomplete(t, store)
 }
 
-func TestForeignLastSegmentEndsCompleteness(t *testing.T) {
+func TestMismatchedLastSegmentEndsCompleteness(t *testing.T) {
 	t.Parallel()
-	foreign := assert.RequireValue(os.ReadFile(getSegmentPath(newTestChain(2, 20).buildStore(t, 20), chainDirectory, 0)))
+	mismatched := assert.RequireValue(os.ReadFile(getSegmentPath(newTestChain(2, 20).buildStore(t, 20), chainDirectory, 0)))
 	for _, isRunning := range []bool{false, true} {
 		chain, directory := newTestChain(1, 13), newTestChain(1, 12).buildStore(t, 12)
 		peers := newTestPeers(t, openTestStore(t, chain.buildStore(t, 13)))
 		peers.withholdsBlocks.Store(true)
 		skipScrubPass(t, directory)
 		overwriteSegment := func() {
-			editFile(t, getSegmentPath(directory, chainDirectory, 0), func([]byte) []byte { return foreign })
+			editFile(t, getSegmentPath(directory, chainDirectory, 0), func([]byte) []byte { return mismatched })
 		}
 		if !isRunning {
 			overwriteSegment()
@@ -302,14 +302,14 @@ func TestUnreadableSegmentIsLogged(t *testing.T) {
 	}
 }
 
-func TestForeignSegmentBelowGapIsNotVerified(t *testing.T) {
+func TestMismatchedSegmentBelowGapIsNotVerified(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	writeArchivableStore(t, directory)
 	store, table := openTestStore(t, directory), newTestChainTable(directory)
 	child := assert.RequireValue(table.Read(segmentEnd))
-	foreign := &storedBlock{FinalizedBlock: newEmptyBlock(segmentEnd - 1)}
-	assert.RequireNoError(t, errors.Join(table.Put(segmentEnd-1, assert.RequireValue(foreign.marshalRecord())), table.RemoveSegment(1)))
+	mismatched := &storedBlock{FinalizedBlock: newEmptyBlock(segmentEnd - 1)}
+	assert.RequireNoError(t, errors.Join(table.Put(segmentEnd-1, assert.RequireValue(mismatched.marshalRecord())), table.RemoveSegment(1)))
 	assert.RequireNoError(t, store.progress.saveProgress(func(p *progress) { p.MissingBegin, p.MissingEnd = 0, 0 }))
 	assert.CheckErrorText(t, store.inventory.checkChainSegment(0), "00000001.segment")
 	assert.RequireNoError(t, errors.Join(table.Put(segmentEnd, child), table.Close()))

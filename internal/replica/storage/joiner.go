@@ -183,7 +183,7 @@ func (x *requestIndex) switchToMainIndex() (isSwitched bool, err error) {
 		return false, nil
 	}
 	if begin < size {
-		// The writer must not wait for peers. The next pass repairs a damaged entry.
+		// The writer must not wait for peers. The next pass repairs a corrupt entry.
 		pairs, err := x.readPairs(x.ctx, x.ids, ReachLocal, begin, size)
 		if err != nil {
 			return false, err

@@ -82,7 +82,7 @@ func (c *testChain) requireJoiner(t *testing.T, store *Store, prefixHeight uint6
 			t.Fatalf("entry %d of a joiner with a prefix of %d entries has isFound %t", index, prefixSize, isFound)
 		}
 	}
-	if status := store.GetStatus(); status.IsComplete || status.DamagedRangeCount > 0 {
+	if status := store.GetStatus(); status.IsComplete || status.CorruptRangeCount > 0 {
 		t.Fatalf("the joiner has the status %+v, expected an incomplete store without damage", status)
 	}
 }

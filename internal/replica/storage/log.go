@@ -51,7 +51,7 @@ func (l *logStore) GetTreeHead() (size uint64, root [32]byte) {
 	return head.size, head.root
 }
 
-// WaitForRoot returns the root of the tree of size entries. If that depends on damaged data, it waits for the repair.
+// WaitForRoot returns the root of the tree of size entries. If that depends on corrupt data, it waits for the repair.
 func (l *logStore) WaitForRoot(size uint64) ([32]byte, error) {
 	for {
 		root, err := l.ReadSubtreeHash(0, size)

@@ -13,7 +13,7 @@ import (
 // maxFetchedRecordCount bounds the records of the log in one fetch, whose digests are read before it.
 const maxFetchedRecordCount = 4096
 
-// logReader is the part of Reader that needs only the log. Each read reports damage to the repairer.
+// logReader is the part of Reader that needs only the log. Each read reports corruption to the repairer.
 type logReader struct {
 	log *logStore
 	// fetchCtx ends the remote reads.
@@ -25,7 +25,7 @@ func (l *logStore) newLogReader(ctx context.Context, reach Reach) *logReader {
 	return &logReader{l, ctx, reach}
 }
 
-// isRecordExpected reports whether the absence of a full record from its table is damage.
+// isRecordExpected reports whether the absence of a full record from its table is corruption.
 func (l *logStore) isRecordExpected(level int, number uint64) bool {
 	return l.isRecordRetained(level, number) && !l.isRecordUnfetched(level, number)
 }
@@ -150,19 +150,19 @@ func (h *treeHead) readThrough(level int, number uint64) ([]byte, error) {
 // readAbsentRecords fetches up to count records, the first of which has failed in its table with cause.
 // It writes the branches to their tables, because all branches stay local.
 func (r *logReader) readAbsentRecords(head *treeHead, level int, first, count uint64, cause error) ([][]byte, error) {
-	isDamaged := r.log.isRecordExpected(level, first)
+	isCorrupt := r.log.isRecordExpected(level, first)
 	if !r.log.isRecordRetained(level, first) {
 		var record []byte
 		if record, cause = r.log.readKeptChunk(head, first); cause == nil {
 			return [][]byte{record}, nil
 		}
-		isDamaged = errors.Is(cause, ErrCorrupt)
+		isCorrupt = errors.Is(cause, ErrCorrupt)
 	}
 	records, err := r.fetchLevel(head, level, first, count)
 	switch {
-	case isDamaged && err != nil:
+	case isCorrupt && err != nil:
 		return nil, cause
-	case isDamaged:
+	case isCorrupt:
 		_ = r.log.checkRecordRead(level, first, cause)
 	case err == nil && level > 0 && r.reach != ReachLocal:
 		// Close waits for the background work, so that must not wait for Close in runWrite.

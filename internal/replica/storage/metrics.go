@@ -31,7 +31,7 @@ func newStoreMetrics(registerer prometheus.Registerer, store *Store) storeMetric
 		}
 		return 0
 	})
-	addGauge("damaged_ranges", "Number of damaged ranges that are not repaired yet.", func() float64 { return float64(store.GetCounters().DamagedRangeCount) })
+	addGauge("damaged_ranges", "Number of damaged ranges that are not repaired yet.", func() float64 { return float64(store.GetCounters().CorruptRangeCount) })
 	addGauge("indexed_entries", "Number of log entries that the request ID index covers.", func() float64 { return float64(store.ids.GetEnd()) })
 	addGauge("id_index_runs", "Number of sorted runs in the request ID index.", func() float64 { return float64(store.getLiveIndex().GetStatistics().RunCount) })
 	addGauge("id_index_unfiltered_runs", "Number of runs whose filter is not in memory.", func() float64 { return float64(store.getLiveIndex().GetStatistics().UnfilteredRunCount) })

@@ -39,15 +39,15 @@ func writeFirstLayout(t *testing.T, chain *testChain) (directory string) {
 
 func TestFirstLayoutIsConverted(t *testing.T) {
 	chain := newTestChain(17, 40)
-	for _, isDamaged := range []bool{false, true} {
+	for _, isCorrupt := range []bool{false, true} {
 		directory := writeFirstLayout(t, chain)
-		if isDamaged {
+		if isCorrupt {
 			flipBit(t, getSegmentPath(directory, "blocks", 1), 20_000)
 		}
 		store := openTestStore(t, directory)
 		height := store.GetHeight()
-		if kept, _ := filepath.Glob(filepath.Join(directory, "[bd]*")); isDamaged != (height < 40) || height < 10 || isDamaged != (len(kept) == 1) {
-			t.Fatalf("damaged: %t; the store has height %d and the old directories %q", isDamaged, height, kept)
+		if kept, _ := filepath.Glob(filepath.Join(directory, "[bd]*")); isCorrupt != (height < 40) || height < 10 || isCorrupt != (len(kept) == 1) {
+			t.Fatalf("damaged: %t; the store has height %d and the old directories %q", isCorrupt, height, kept)
 		}
 		assert.RequireNoError(t, chain.resumeStore(t, store, height))
 		assert.RequireNoError(t, chain.compareStore(t, store, height))

@@ -60,8 +60,8 @@ type Options struct {
 	Archive *ArchiveOptions
 	// FetchAnswer, unless nil, returns an answer that three peers give. A joiner needs it to replay a block without a resolution record.
 	FetchAnswer func(context.Context, matches.Search) (matches.Answer, error)
-	// IsForeignState, unless nil, reports whether the state in a snapshot is of another cluster.
-	IsForeignState func(state []byte) bool
+	// HasClusterMismatch, unless nil, reports whether the state in a snapshot is of another cluster.
+	HasClusterMismatch func(state []byte) bool
 	// FilterBytes is the memory for the filters of the request ID index, or 0 for half of the machine's or cgroup's.
 	FilterBytes uint64
 	Logger      *slog.Logger
@@ -130,7 +130,7 @@ func openWithLimits(ctx context.Context, directory string, options Options, size
 	if err != nil {
 		return nil, err
 	}
-	if err := s.openFiles(options.Owner, options.IsForeignState); err != nil {
+	if err := s.openFiles(options.Owner, options.HasClusterMismatch); err != nil {
 		s.cancel()
 		return nil, errors.Join(fmt.Errorf("open store: %w", err), s.lock.Close())
 	}
@@ -140,11 +140,11 @@ func openWithLimits(ctx context.Context, directory string, options Options, size
 }
 
 // openChain opens the snapshots, the blocks, and the files that say which blocks the store need not hold.
-func (s *Store) openChain(owner Owner, isForeignState func(state []byte) bool) (err error) {
+func (s *Store) openChain(owner Owner, hasClusterMismatch func(state []byte) bool) (err error) {
 	if err := migrateStreams(s.directory, s.limits.chainSegmentSize, s.logger); err != nil {
 		return err
 	}
-	if s.openedSnapshot, err = s.loadSnapshots(isForeignState); err != nil {
+	if s.openedSnapshot, err = s.loadSnapshots(hasClusterMismatch); err != nil {
 		return err
 	}
 	if s.blocks, err = openBlockStore(newChainTable(s.directory, s.limits.chainSegmentSize), s.limits.blockCacheBytes, s.clusterID, s.openedSnapshot); err != nil {
@@ -157,8 +157,8 @@ func (s *Store) openChain(owner Owner, isForeignState func(state []byte) bool) (
 }
 
 // openFiles leaves no file open if it fails.
-func (s *Store) openFiles(owner Owner, isForeignState func(state []byte) bool) (err error) {
-	if err := s.openChain(owner, isForeignState); err != nil {
+func (s *Store) openFiles(owner Owner, hasClusterMismatch func(state []byte) bool) (err error) {
+	if err := s.openChain(owner, hasClusterMismatch); err != nil {
 		return err
 	}
 	s.snapshotSize = s.openedSnapshot.edge.size
@@ -181,27 +181,27 @@ func (s *Store) openFiles(owner Owner, isForeignState func(state []byte) bool) (
 	s.openRetentionTables()
 	s.prefetched = make(slotCache[[]byte], s.limits.cacheSlots/oldChunkDivisor+fanOut)
 	if s.peers != nil {
-		if err := s.openDamage(); err != nil {
+		if err := s.openCorruption(); err != nil {
 			return err
 		}
 	}
 	return s.openMainIndex()
 }
 
-// openCatalog leaves it to the archiver to replace a damaged file.
+// openCatalog leaves it to the archiver to replace a corrupt file.
 func (s *Store) openCatalog(owner Owner) error {
-	damage, err := s.catalog.loadCatalog(s.directory, owner)
-	if damage != nil {
-		s.logger.Warn("discarding the local copy of the archive's catalog", "cause", damage)
-		s.discardedFiles = errors.Join(s.discardedFiles, damage)
+	corruption, err := s.catalog.loadCatalog(s.directory, owner)
+	if corruption != nil {
+		s.logger.Warn("discarding the local copy of the archive's catalog", "cause", corruption)
+		s.discardedFiles = errors.Join(s.discardedFiles, corruption)
 	}
 	return err
 }
 
-// openDamage resumes the repairs of the previous process.
-func (s *Store) openDamage() error {
-	err := s.repairer.loadDamage()
-	s.needsIndexScrub = slices.Contains(s.repairer.damage.listRanges(), dataRange{kind: indexRange})
+// openCorruption resumes the repairs of the previous process.
+func (s *Store) openCorruption() error {
+	err := s.repairer.loadCorruption()
+	s.needsIndexScrub = slices.Contains(s.repairer.corruption.listRanges(), dataRange{kind: indexRange})
 	if !errors.Is(err, ErrCorrupt) {
 		return err
 	}
@@ -209,7 +209,7 @@ func (s *Store) openDamage() error {
 	if err := s.progress.saveProgress(func(p *progress) { p.addMissingBlocks(1, s.highestSnapshotHeight+1) }); err != nil {
 		return err
 	}
-	return s.repairer.saveDamage()
+	return s.repairer.saveCorruption()
 }
 
 // Start returns once the store can append entries. It first fetches and indexes what it lacks
@@ -237,9 +237,9 @@ func (s *Store) Start() error {
 			if s.catalog.current.Load().Sequence == 0 {
 				s.waitForCatalog()
 			}
-			s.repairer.repairDamage()
+			s.repairer.repairCorruption()
 		})
-		s.background.Go(s.repairer.saveDamageRepeatedly)
+		s.background.Go(s.repairer.saveCorruptionRepeatedly)
 		s.background.Go(s.inventory.advanceInventoryRepeatedly)
 		s.background.Go(s.scrubber.scrubRepeatedly)
 		s.background.Go(s.scrubSnapshotsRepeatedly)
@@ -275,7 +275,7 @@ func (s *Store) Close() error {
 	s.background.Wait()
 	s.tree.hashMutex.Lock()
 	defer s.tree.hashMutex.Unlock()
-	if err := s.repairer.saveOfflineDamage(); err != nil {
+	if err := s.repairer.saveOfflineCorruption(); err != nil {
 		s.logger.Warn("cannot schedule the repair of the damaged data", "error", err)
 	}
 	err := s.closeIndexes()

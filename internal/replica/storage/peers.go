@@ -38,7 +38,7 @@ type RecordRange struct {
 }
 
 // ErrUnprovenRequest rejects a response without blaming its sender: its first block is not
-// the parent of the stored child, but that child may be foreign.
+// the parent of the stored child, but that child may be mismatched.
 var ErrUnprovenRequest = errors.New("the block is not the parent of the stored child, which may be foreign")
 
 // Peers is the store's access to the other parties, none of which it trusts.

@@ -203,7 +203,7 @@ func (p *Probe) storeFindings(found findings) {
 }
 
 // ResolveProbe returns the probe's IDs that are logged now, however old the probe is, in ascending
-// order of Position. If that depends on damaged data, it waits for the repair. It uses no peer or
+// order of Position. If that depends on corrupt data, it waits for the repair. It uses no peer or
 // archive, so it can fail with ErrUnavailable unless the probe is resolved.
 func (x *requestIndex) ResolveProbe(probe *Probe) ([]Match, error) {
 	for {

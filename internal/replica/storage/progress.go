@@ -55,8 +55,8 @@ type progressFile struct {
 	path    string
 	current atomic.Pointer[progress]
 	mutex   sync.Mutex // serializes saveProgress
-	// damage is why loadProgress could not use the file, or nil.
-	damage error
+	// corruption is why loadProgress could not use the file, or nil.
+	corruption error
 }
 
 func getProgressPath(directory string) string { return filepath.Join(directory, "progress") }
@@ -80,7 +80,7 @@ func (f *progressFile) loadProgress(directory string, snapshotHeight uint64) err
 		if snapshotHeight == 0 && errors.Is(err, fs.ErrNotExist) {
 			return f.saveProgress(func(*progress) {})
 		}
-		f.damage = err
+		f.corruption = err
 		return nil
 	} else if err != nil {
 		return err
@@ -107,13 +107,13 @@ func (s *Store) openProgress(owner Owner) error {
 	if err := file.loadProgress(s.directory, snapshotHeight); err != nil {
 		return err
 	}
-	s.discardedFiles = errors.Join(s.discardedFiles, file.damage)
+	s.discardedFiles = errors.Join(s.discardedFiles, file.corruption)
 	stored := file.current.Load().Owner
 	switch {
-	case s.peers == nil || stored == owner && file.damage == nil:
+	case s.peers == nil || stored == owner && file.corruption == nil:
 		return nil
-	case file.damage != nil:
-		s.logger.Warn("verifying all old blocks, because the list of the missing ones is lost", "cause", file.damage)
+	case file.corruption != nil:
+		s.logger.Warn("verifying all old blocks, because the list of the missing ones is lost", "cause", file.corruption)
 	case stored != Owner{} && stored.ClusterID != owner.ClusterID && s.openedSnapshot.block.Height == 0 && s.GetHeight() > 0:
 		return fmt.Errorf("%s belongs to cluster %s, expected %s, and no snapshot authenticates the blocks; if the configuration names the right data directory and genesis file, move %s away",
 			file.path, stored.ClusterID, owner.ClusterID, s.directory)
@@ -125,7 +125,7 @@ func (s *Store) openProgress(owner Owner) error {
 	return file.assignOwner(owner)
 }
 
-// scrubProgress writes the file again if it is damaged or replaced, or lacks the archived height.
+// scrubProgress writes the file again if it is corrupt or replaced, or lacks the archived height.
 func (c *chainStore) scrubProgress() error {
 	archivedHeight, expected := c.getArchivedHeight(), c.progress.current.Load()
 	if stored, err := readProgress(c.directory); err == nil && *stored == *expected && stored.ArchivedHeight == archivedHeight {

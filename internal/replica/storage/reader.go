@@ -171,7 +171,7 @@ func (l locator) selectBytes(envelope []byte) ([]byte, error) {
 }
 
 // ExportRecords returns a prefix of requested for a peer, from the local files. It ends with the record
-// that reaches byteLimit, or before one that is unavailable or damaged.
+// that reaches byteLimit, or before one that is unavailable or corrupt.
 func (s *Store) ExportRecords(requested RecordRange, byteLimit int) (records [][]byte) {
 	switch {
 	case requested.Table == TablePages:

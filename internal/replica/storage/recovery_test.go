@@ -95,7 +95,7 @@ func TestReplayDoesNotGrowFiles(t *testing.T) {
 	}
 }
 
-func TestDamagedSnapshotFallsBackToPrevious(t *testing.T) {
+func TestCorruptSnapshotFallsBackToPrevious(t *testing.T) {
 	chain := newTestChain(8, 30)
 	directory := chain.buildStore(t, 10)
 	store := openTestStore(t, directory)

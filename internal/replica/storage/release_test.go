@@ -42,7 +42,7 @@ func TestReleasedStoreOpensWhole(t *testing.T) {
 	}
 }
 
-func TestForeignFileInReleasedIndexHidesNoRequestID(t *testing.T) {
+func TestMismatchedFileInReleasedIndexHidesNoRequestID(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"manifest", "0000000000.run", "0000000001.run"} {
 		directory, chain, otherIndexDirectory := extractReleasedStore(t)
@@ -69,8 +69,8 @@ func TestReleasedRunOverwrittenUnderOpenStoreHidesNoRequestID(t *testing.T) {
 	path := filepath.Join(directory, "ids", "0000000000.run")
 	assert.RequireNoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Minute))) // An earlier process wrote the run.
 	store := openReleasedStore(t, directory, newTestPeers(t, nil))
-	foreign := assert.RequireValue(os.ReadFile(filepath.Join(otherIndexDirectory, "0000000000.run")))
-	editFile(t, path, func([]byte) []byte { return foreign })
+	mismatched := assert.RequireValue(os.ReadFile(filepath.Join(otherIndexDirectory, "0000000000.run")))
+	editFile(t, path, func([]byte) []byte { return mismatched })
 	assert.RequireNoError(t, chain.compareStore(t, store, 12))
 }
 
@@ -78,8 +78,8 @@ func TestRecentReleasedRunOverwrittenUnderOpenStoreHidesNoRequestID(t *testing.T
 	directory, chain, otherIndexDirectory := extractReleasedStore(t)
 	store := openReleasedStore(t, directory, nil)
 	expected := assert.RequireValue(store.ResolveProbe(store.ProbeRequests(chain.ids)))
-	foreign := assert.RequireValue(os.ReadFile(filepath.Join(otherIndexDirectory, "0000000000.run")))
-	editFile(t, filepath.Join(directory, "ids", "0000000000.run"), func([]byte) []byte { return foreign })
+	mismatched := assert.RequireValue(os.ReadFile(filepath.Join(otherIndexDirectory, "0000000000.run")))
+	editFile(t, filepath.Join(directory, "ids", "0000000000.run"), func([]byte) []byte { return mismatched })
 	if matches, err := store.ResolveProbe(store.ProbeRequests(chain.ids)); err == nil && len(matches) < len(expected) {
 		t.Errorf("the index finds %d of %d IDs without an error", len(matches), len(expected))
 	}

@@ -16,7 +16,7 @@ type rangeKind int
 const (
 	logRange rangeKind = iota
 	blockRange
-	// indexRange is the whole index, which tracks its damaged runs itself.
+	// indexRange is the whole index, which tracks its corrupt runs itself.
 	indexRange
 	// snapshotRange is all snapshots, which are scrubbed on their own schedule.
 	snapshotRange
@@ -56,11 +56,11 @@ type repairable interface {
 	repairRange(number uint64) error
 }
 
-// repairer repairs the ranges in which a read has found damage. It knows nothing of their content.
+// repairer repairs the ranges in which a read has found corruption. It knows nothing of their content.
 type repairer struct {
 	*environment
-	damage *damageSet
-	// The next two fields are set before repairDamage runs. onFinished follows each attempt.
+	corruption *corruptionSet
+	// The next two fields are set before repairCorruption runs. onFinished follows each attempt.
 	units      map[rangeKind]repairable
 	onFinished func(target dataRange)
 	// repairWaitCtx, unless nil, also ends the waits for a repair.
@@ -69,7 +69,7 @@ type repairer struct {
 
 // checkRead schedules the repair of target if err reports corruption, and returns err.
 func (r *repairer) checkRead(target dataRange, err error) error {
-	if errors.Is(err, ErrCorrupt) && r.damage.addRange(target) {
+	if errors.Is(err, ErrCorrupt) && r.corruption.addRange(target) {
 		r.logger.Error("found damaged data", "range", target.String(), "cause", err)
 	}
 	return err
@@ -89,14 +89,14 @@ func (r *repairer) waitForRepair(cause error) error {
 	return nil
 }
 
-// repairDamage repairs the damaged ranges until the store stops. Each has its own
+// repairCorruption repairs the corrupt ranges until the store stops. Each has its own
 // backoff, so one that no peer can supply does not delay the others.
-func (r *repairer) repairDamage() {
+func (r *repairer) repairCorruption() {
 	for r.ctx.Err() == nil {
 		var retry <-chan time.Time
-		target, dueTime, found := r.damage.selectRange()
+		target, dueTime, found := r.corruption.selectRange()
 		if found && !dueTime.After(time.Now()) {
-			r.damage.startRepair(target)
+			r.corruption.startRepair(target)
 			r.background.Go(func() { r.attemptRepair(target) })
 			continue
 		} else if found {
@@ -104,7 +104,7 @@ func (r *repairer) repairDamage() {
 		}
 		select {
 		case <-r.ctx.Done():
-		case <-r.damage.signal:
+		case <-r.corruption.signal:
 		case <-retry:
 		}
 	}
@@ -115,9 +115,9 @@ func (r *repairer) attemptRepair(target dataRange) {
 	if err == nil {
 		r.metrics.repairs.Inc()
 		r.logger.Info("repaired damaged data", "range", target.String())
-	} else if r.ctx.Err() == nil && !errors.Is(err, errDamagedChild) {
+	} else if r.ctx.Err() == nil && !errors.Is(err, errCorruptChild) {
 		r.logger.Warn("cannot repair damaged data yet", "range", target.String(), "error", err)
 	}
-	r.damage.finishRepair(target, err)
+	r.corruption.finishRepair(target, err)
 	r.onFinished(target)
 }

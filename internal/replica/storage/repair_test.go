@@ -83,38 +83,38 @@ func waitUntil(t *testing.T, check func() error) {
 func waitForRepairs(t *testing.T, store *Store) {
 	t.Helper()
 	waitUntil(t, func() error {
-		if count := store.repairer.damage.countRanges(); count > 0 {
+		if count := store.repairer.corruption.countRanges(); count > 0 {
 			return fmt.Errorf("%d ranges are damaged", count)
 		}
 		return nil
 	})
 }
 
-func TestDamageInEachFileIsRepaired(t *testing.T) {
+func TestCorruptionInEachFileIsRepaired(t *testing.T) {
 	chain := newTestChain(7, 30)
 	intact := chain.buildStore(t, chain.getHeight())
 	sizes := listFileSizes(t, intact, "")
 	source := openTestStore(t, copyDirectory(t, intact))
 	for fileIndex, name := range slices.Sorted(maps.Keys(sizes)) {
 		size := sizes[name]
-		damages := map[string]func(path string){
+		corruptions := map[string]func(path string){
 			"header bit": func(path string) { flipBit(t, path, 9) },
 			"slot bit":   func(path string) { flipBit(t, path, 35) },
 			"last bit":   func(path string) { flipBit(t, path, size-1) },
 			"truncation": func(path string) { assert.RequireNoError(t, os.Truncate(path, max(size-2000, 1))) },
 			"removal":    func(path string) { assert.RequireNoError(t, os.Remove(path)) },
 		}
-		for damageIndex, damage := range slices.Sorted(maps.Keys(damages)) {
-			if damageIndex != fileIndex%len(damages) && !suite.IsFull() {
+		for corruptIndex, corruption := range slices.Sorted(maps.Keys(corruptions)) {
+			if corruptIndex != fileIndex%len(corruptions) && !suite.IsFull() {
 				continue
 			}
-			t.Run(name+"/"+damage, func(t *testing.T) {
+			t.Run(name+"/"+corruption, func(t *testing.T) {
 				t.Parallel()
 				directory := copyDirectory(t, intact)
-				damages[damage](filepath.Join(directory, name))
+				corruptions[corruption](filepath.Join(directory, name))
 				store := openTestStoreWithPeers(t, directory, newTestPeers(t, source))
 				assert.RequireNoError(t, chain.resumeStore(t, store, chain.getHeight()))
-				// compareStore fails the test if a read returns damaged data.
+				// compareStore fails the test if a read returns corrupt data.
 				waitUntil(t, func() error { return chain.compareStore(t, store, chain.getHeight()) })
 				assert.RequireNoError(t, store.Close())
 				store = openTestStore(t, directory)
@@ -125,18 +125,18 @@ func TestDamageInEachFileIsRepaired(t *testing.T) {
 	}
 }
 
-// The segments are damaged while they are open for writing, and nothing else reads them.
-func TestScrubFindsDamageInRunningStore(t *testing.T) {
+// The segments are corrupt while they are open for writing, and nothing else reads them.
+func TestScrubFindsCorruptionInRunningStore(t *testing.T) {
 	chain, directory := newTestChain(13, 100), t.TempDir()
 	peers := newTestPeers(t, openTestStore(t, chain.buildStore(t, 100)))
 	store := openTestStoreWithPeers(t, directory, peers)
 	assert.RequireNoError(t, chain.applyBlocks(store, 0, 100))
 	peers.responseBudget.Store(0)
 	flipBit(t, getSegmentPath(directory, "chain", 0), 3)
-	damageBlock(t, directory, 1) // The header alone needs no peer.
+	corruptBlock(t, directory, 1) // The header alone needs no peer.
 	assert.RequireNoError(t, os.Remove(getSegmentPath(directory, "log/level-0", 0)))
 	assert.RequireNoError(t, store.scrubber.scrubRanges(func(int) error { return nil }))
-	if count := store.GetStatus().DamagedRangeCount; count != 2 {
+	if count := store.GetStatus().CorruptRangeCount; count != 2 {
 		t.Fatalf("%d ranges are damaged, expected 2", count)
 	}
 	for _, requested := range []RecordRange{{Table: TableChunks, Count: 1}, {Table: TableBlocks, First: 1, Count: 1}} {
@@ -254,7 +254,7 @@ func TestUnavailableBlockDelaysNoOtherRepair(t *testing.T) {
 	directory := chain.buildStore(t, 30)
 	peers := &stallingPeers{newTestPeers(t, openTestStore(t, copyDirectory(t, directory))), 25, 5, make(chan struct{})}
 	for _, height := range []uint64{5, 15, 25} {
-		damageBlock(t, directory, height)
+		corruptBlock(t, directory, height)
 	}
 	store := openTestStoreWithPeers(t, directory, peers)
 	<-peers.stalled // The scrubber has started the repair, which proceeds downwards.
@@ -296,11 +296,11 @@ func TestRepairCountsOnlyAfterReadBack(t *testing.T) {
 	chain := newTestChain(26, 10)
 	directory := chain.buildStore(t, 10)
 	peers := newTestPeers(t, openTestStore(t, copyDirectory(t, directory)))
-	damageBlock(t, directory, 5)
+	corruptBlock(t, directory, 5)
 	var isWriteLost atomic.Bool
 	durabletest.SetSyncHook(t, filepath.Join(directory, chainDirectory), func(*os.File) error {
 		if _, err := newTestChainTable(directory).Read(5); err == nil && !isWriteLost.Swap(true) {
-			damageBlock(t, directory, 5)
+			corruptBlock(t, directory, 5)
 		}
 		return nil
 	})
@@ -315,7 +315,7 @@ func TestRepairCountsOnlyAfterReadBack(t *testing.T) {
 	assert.RequireValue(store.blocks.table.Read(5))
 }
 
-func TestDamagedSegmentHeaderIsRepairedWithoutPeers(t *testing.T) {
+func TestCorruptSegmentHeaderIsRepairedWithoutPeers(t *testing.T) {
 	t.Parallel()
 	chain := newTestChain(27, 10)
 	directory := chain.buildStore(t, 10)
@@ -368,7 +368,7 @@ func TestStoreIsCompleteOnlyWithAllBlocksThatAreNotArchived(t *testing.T) {
 	}
 }
 
-func TestScrubRepairsDamagedSegmentHeader(t *testing.T) {
+func TestScrubRepairsCorruptSegmentHeader(t *testing.T) {
 	chain, directory := newTestChain(13, 100), t.TempDir()
 	store := openTestStoreWithPeers(t, directory, newTestPeers(t, openTestStore(t, t.TempDir())))
 	assert.RequireNoError(t, chain.applyBlocks(store, 0, 100))
@@ -384,18 +384,18 @@ func TestScrubRepairsDamagedSegmentHeader(t *testing.T) {
 
 func TestRepairsOfBlocksLeaveRoomForOthers(t *testing.T) {
 	t.Parallel()
-	damage := newDamageSet()
+	corruption := newCorruptionSet()
 	for number := range uint64(maxRunningRepairs) {
-		damage.addRange(dataRange{blockRange, number})
+		corruption.addRange(dataRange{blockRange, number})
 	}
 	startedCount := 0
-	for target, _, found := damage.selectRange(); found; target, _, found = damage.selectRange() {
-		damage.startRepair(target)
+	for target, _, found := corruption.selectRange(); found; target, _, found = corruption.selectRange() {
+		corruption.startRepair(target)
 		startedCount++
 	}
 	expected := dataRange{logRange, 0}
-	damage.addRange(expected)
-	if target, _, found := damage.selectRange(); startedCount != 1 || !found || target != expected {
+	corruption.addRange(expected)
+	if target, _, found := corruption.selectRange(); startedCount != 1 || !found || target != expected {
 		t.Errorf("after %d repairs of blocks the selection is %v (found: %t), expected 1 repair and then %v", startedCount, target, found, expected)
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // The resolution record of a block lists the matches of its envelopes, so that neither a replay nor
-// an answer to a joiner needs a search. It is a cache: it is not synced, and a damaged one counts as absent.
+// an answer to a joiner needs a search. It is a cache: it is not synced, and a corrupt one counts as absent.
 //
 // The table is numbered by height. A record is the block's digest (32), and then for each envelope its digest (32), its
 // keys digest (32), a tree size (8), 1 if it rests on answers (1), the number of matches (4) and the index of each (8).

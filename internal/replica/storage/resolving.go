@@ -31,7 +31,7 @@ type ProbeState struct {
 	KeysDigest protocol.Digest
 	// UnreadCount is positive if CompleteProbe must fetch about that many entries, or repeat a failed search.
 	UnreadCount int
-	// NeedsRemoteEntries is true if one of those entries is not on this party's disk, as opposed to damaged.
+	// NeedsRemoteEntries is true if one of those entries is not on this party's disk, as opposed to corrupt.
 	NeedsRemoteEntries bool
 	// OldChunkCount is the number of chunks with an old match. It is 0 before block version 5.
 	OldChunkCount int

@@ -42,11 +42,11 @@ func newThrottle(ctx context.Context, bytesPerSecond uint64) throttleFunc {
 // verifiable is one kind of stored data, as the scrubber sees it.
 type verifiable interface {
 	countRanges() uint64
-	// verifyRange reads the range with number from its files, and returns ErrCorrupt if it is damaged.
+	// verifyRange reads the range with number from its files, and returns ErrCorrupt if it is corrupt.
 	verifyRange(number uint64, throttle throttleFunc) error
 }
 
-// scrubber reads all stored data, and reports damage to the repairer. It knows nothing of the content.
+// scrubber reads all stored data, and reports corruption to the repairer. It knows nothing of the content.
 type scrubber struct {
 	*environment
 	repairer *repairer
@@ -67,7 +67,7 @@ func (s *scrubber) scrubRepeatedly() {
 	}
 }
 
-// scrubRanges completes the running pass. It schedules a repair for each damaged range.
+// scrubRanges completes the running pass. It schedules a repair for each corrupt range.
 func (s *scrubber) scrubRanges(throttle throttleFunc) error {
 	// The counts are fixed first, so that a pass ends although the data grows.
 	var rangeCounts [scrubbedKindCount]uint64

@@ -42,14 +42,14 @@ func TestStartFindsActivationInChain(t *testing.T) {
 }
 
 // The other cluster has even the same records, so only the identity reveals its files.
-func TestSegmentOfAnotherClusterIsOrdinaryDamage(t *testing.T) {
+func TestSegmentOfAnotherClusterIsOrdinaryCorruption(t *testing.T) {
 	t.Parallel()
-	s, foreign := newSealedStore(t, getAgedChain()), newArchivedStore(t, getAgedChain(), t.TempDir(), t.TempDir())
-	foreign.options.Owner.ClusterID[0]++
-	foreign.reopen(nil)
-	assert.RequireNoError(t, errors.Join(foreign.chain.advanceTo(foreign.Store, sealedHeight), foreign.Close(), s.Close()))
+	s, mismatched := newSealedStore(t, getAgedChain()), newArchivedStore(t, getAgedChain(), t.TempDir(), t.TempDir())
+	mismatched.options.Owner.ClusterID[0]++
+	mismatched.reopen(nil)
+	assert.RequireNoError(t, errors.Join(mismatched.chain.advanceTo(mismatched.Store, sealedHeight), mismatched.Close(), s.Close()))
 	for _, table := range []string{chainDirectory, "log/level-0"} {
-		assert.RequireNoError(t, os.Rename(getSegmentPath(foreign.directory, table, 1), getSegmentPath(s.directory, table, 1)))
+		assert.RequireNoError(t, os.Rename(getSegmentPath(mismatched.directory, table, 1), getSegmentPath(s.directory, table, 1)))
 	}
 	s.options.Archive = nil
 	s.reopen(nil)

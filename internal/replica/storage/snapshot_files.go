@@ -24,7 +24,7 @@ const (
 	snapshotDirectory = "snapshots"
 	snapshotExtension = ".snapshot"
 	// RetainedSnapshotCount lets parties at different heights offer a common
-	// snapshot, and a start fall back from a damaged one.
+	// snapshot, and a start fall back from a corrupt one.
 	RetainedSnapshotCount = 4
 )
 
@@ -55,7 +55,7 @@ type snapshotSet struct {
 	snapshots atomic.Pointer[[]SnapshotInfo]
 	// mutex serializes changes of the files, and guards the fields below.
 	mutex sync.Mutex
-	// lastSnapshot is the newest, whose files are written again if they are damaged.
+	// lastSnapshot is the newest, whose files are written again if they are corrupt.
 	lastSnapshot *snapshot
 	pages        pageFiles
 }
@@ -104,8 +104,8 @@ func readSnapshots(directory string) (last *snapshot, intact []SnapshotInfo, oth
 
 // readOwnSnapshots also counts the snapshots of another cluster as other files. It fails if all are
 // such, because the configuration may then be wrong, and not the store.
-func readOwnSnapshots(directory string, isForeignState func(state []byte) bool) (intact []storedSnapshot, others []otherFile, err error) {
-	var foreignPaths []string
+func readOwnSnapshots(directory string, hasClusterMismatch func(state []byte) bool) (intact []storedSnapshot, others []otherFile, err error) {
+	var mismatchedPaths []string
 	files, err := os.ReadDir(filepath.Join(directory, snapshotDirectory))
 	for _, file := range files {
 		path := filepath.Join(directory, snapshotDirectory, file.Name())
@@ -121,14 +121,14 @@ func readOwnSnapshots(directory string, isForeignState func(state []byte) bool) 
 		if err != nil {
 			return nil, nil, err
 		}
-		if isForeignState != nil && isForeignState(parsed.state.Root) {
-			foreignPaths, others = append(foreignPaths, path), append(others, otherFile{path: path})
+		if hasClusterMismatch != nil && hasClusterMismatch(parsed.state.Root) {
+			mismatchedPaths, others = append(mismatchedPaths, path), append(others, otherFile{path: path})
 			continue
 		}
 		intact = append(intact, storedSnapshot{parsed, parsed.describeEncoding(encoded)})
 	}
-	if len(foreignPaths) > 0 && len(intact) == 0 {
-		return nil, nil, fmt.Errorf("the snapshots %q are of another cluster; if the configuration names the right data directory and genesis file, delete them", foreignPaths)
+	if len(mismatchedPaths) > 0 && len(intact) == 0 {
+		return nil, nil, fmt.Errorf("the snapshots %q are of another cluster; if the configuration names the right data directory and genesis file, delete them", mismatchedPaths)
 	}
 	return intact, others, err
 }
@@ -136,8 +136,8 @@ func readOwnSnapshots(directory string, isForeignState func(state []byte) bool) 
 // loadSnapshots removes the other files, except in a store that is opened offline:
 // there they must fail each check until the replica has run. It keeps an unreadable snapshot above
 // the last intact one for the next start: once blocks are archived, no replay can restore its state.
-func (s *snapshotSet) loadSnapshots(isForeignState func(state []byte) bool) (*snapshot, error) {
-	stored, others, err := readOwnSnapshots(s.directory, isForeignState)
+func (s *snapshotSet) loadSnapshots(hasClusterMismatch func(state []byte) bool) (*snapshot, error) {
+	stored, others, err := readOwnSnapshots(s.directory, hasClusterMismatch)
 	if err != nil {
 		return nil, err
 	}
@@ -230,8 +230,8 @@ func (s *snapshotSet) scrubSnapshots() error {
 	return nil
 }
 
-// repairSnapshots writes the damaged files of the newest snapshot again, and removes
-// the other damaged snapshots.
+// repairSnapshots writes the corrupt files of the newest snapshot again, and removes
+// the other corrupt snapshots.
 func (s *snapshotSet) repairSnapshots() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -41,7 +41,7 @@ func TestLastSnapshotSurvivesTransientReadError(t *testing.T) {
 	chain := newTestChain(30, 25)
 	directory := chain.buildStore(t, 20)
 	source := openTestStore(t, copyDirectory(t, directory))
-	damageBlock(t, directory, 1)
+	corruptBlock(t, directory, 1)
 	clearError := injectReadError(t, getSnapshotPath(directory, 20))
 	store := openTestStoreWithPeers(t, directory, newTestPeers(t, openTestStore(t, t.TempDir())))
 	assert.RequireNoError(t, errors.Join(store.scrubProgress(), store.Close()))

@@ -46,8 +46,8 @@ type pageFiles struct {
 	// inherited has the names that Open found. An unreadable snapshot may need them, so they
 	// stay until a snapshot reaches highestSnapshotHeight.
 	inherited []string
-	// damaged has the pages that repairPages must read again.
-	damaged digestSet
+	// corrupt has the pages that repairPages must read again.
+	corrupt digestSet
 	// nextScrubbed is the digest from which scrubPages continues.
 	nextScrubbed protocol.Digest
 	// newest has the pages of lastSnapshot.
@@ -131,7 +131,7 @@ func (s *snapshotSet) FindPage(digest protocol.Digest) *paged.Page {
 	if page := (*s.pages.newest.Load())[digest]; page != nil {
 		return page
 	}
-	page, _ := readPage(s.directory, digest) // The scrubber reports damage.
+	page, _ := readPage(s.directory, digest) // The scrubber reports corruption.
 	return page
 }
 
@@ -155,8 +155,8 @@ func newPageReader(directory string) *pageReader {
 	return &pageReader{directory: directory, intact: map[protocol.Digest]*paged.Page{}, failures: map[protocol.Digest]error{}}
 }
 
-// readPages returns those of digests that are damaged or missing.
-func (r *pageReader) readPages(digests []protocol.Digest) (damaged []protocol.Digest, err error) {
+// readPages returns those of digests that are corrupt or missing.
+func (r *pageReader) readPages(digests []protocol.Digest) (corrupt []protocol.Digest, err error) {
 	unread := digestSet{}
 	for _, digest := range digests {
 		if r.intact[digest] == nil && r.failures[digest] == nil {
@@ -194,7 +194,7 @@ func (s *snapshotSet) loadPages(stored []storedSnapshot) (usable []storedSnapsho
 		isUnreadable := slices.ContainsFunc(dropped.pageDigests, func(digest protocol.Digest) bool { return errors.Is(reader.failures[digest], syscall.EIO) })
 		incomplete = append(incomplete, otherFile{getSnapshotPath(s.directory, dropped.info.Height), isUnreadable})
 	}
-	// A later snapshot would take a damaged file for its page.
+	// A later snapshot would take a corrupt file for its page.
 	for digest, failure := range reader.failures {
 		if s.peers != nil && reader.intact[digest] == nil && !errors.Is(failure, syscall.EIO) {
 			if err := os.RemoveAll(getPagePath(s.directory, digest)); err != nil {
@@ -203,7 +203,7 @@ func (s *snapshotSet) loadPages(stored []storedSnapshot) (usable []storedSnapsho
 		}
 	}
 	usable = stored[:usableCount]
-	s.pages.digestsByHeight, s.pages.damaged = map[uint64][]protocol.Digest{}, digestSet{}
+	s.pages.digestsByHeight, s.pages.corrupt = map[uint64][]protocol.Digest{}, digestSet{}
 	for _, next := range usable {
 		s.pages.digestsByHeight[next.info.Height] = next.pageDigests
 	}
@@ -216,26 +216,26 @@ func (s *snapshotSet) loadPages(stored []storedSnapshot) (usable []storedSnapsho
 }
 
 // findCompleteSnapshot returns the position plus 1 of a snapshot whose pages reader has, or 0.
-// The snapshots share most pages, so one damaged file can affect all. The peers then supply it.
+// The snapshots share most pages, so one corrupt file can affect all. The peers then supply it.
 func (s *snapshotSet) findCompleteSnapshot(reader *pageReader, stored []storedSnapshot) (int, error) {
-	damagedPages := make([][]protocol.Digest, len(stored))
+	corruptPages := make([][]protocol.Digest, len(stored))
 	for i := len(stored) - 1; i >= 0; i-- {
 		var err error
-		if damagedPages[i], err = reader.readPages(stored[i].pageDigests); err != nil || len(damagedPages[i]) == 0 {
+		if corruptPages[i], err = reader.readPages(stored[i].pageDigests); err != nil || len(corruptPages[i]) == 0 {
 			return i + 1, err
 		}
 	}
 	for i := len(stored) - 1; i >= 0 && s.peers != nil; i-- {
-		s.logger.Warn("fetching the damaged pages of a snapshot", "height", stored[i].info.Height, "page_count", len(damagedPages[i]), "cause", reader.failures[damagedPages[i][0]])
-		if isComplete, err := s.fetchDamagedPages(reader, damagedPages[i]); err != nil || isComplete {
+		s.logger.Warn("fetching the damaged pages of a snapshot", "height", stored[i].info.Height, "page_count", len(corruptPages[i]), "cause", reader.failures[corruptPages[i][0]])
+		if isComplete, err := s.fetchCorruptPages(reader, corruptPages[i]); err != nil || isComplete {
 			return i + 1, err
 		}
 	}
 	return 0, nil
 }
 
-// fetchDamagedPages waits while too few peers answer, and returns false if they lack a page.
-func (s *snapshotSet) fetchDamagedPages(reader *pageReader, digests []protocol.Digest) (isComplete bool, err error) {
+// fetchCorruptPages waits while too few peers answer, and returns false if they lack a page.
+func (s *snapshotSet) fetchCorruptPages(reader *pageReader, digests []protocol.Digest) (isComplete bool, err error) {
 	for _, digest := range digests {
 		for reader.intact[digest] == nil {
 			page, fetchErr := FetchPage(s.ctx, s.peers, digest)
@@ -357,7 +357,7 @@ func (s *snapshotSet) scrubPages(readCount int) error {
 		}
 		if i < readCount || !names[getPageName(digest)] {
 			if _, readErr := readPage(s.directory, digest); readErr != nil {
-				s.pages.damaged[digest], err = true, cmp.Or(err, readErr)
+				s.pages.corrupt[digest], err = true, cmp.Or(err, readErr)
 			}
 		}
 	}
@@ -366,11 +366,11 @@ func (s *snapshotSet) scrubPages(readCount int) error {
 
 func compareDigests(a, b protocol.Digest) int { return bytes.Compare(a[:], b[:]) }
 
-// repairPages writes the damaged pages of the newest snapshot again, from memory. It removes and
-// returns the other damaged pages. It requires the mutex.
+// repairPages writes the corrupt pages of the newest snapshot again, from memory. It removes and
+// returns the other corrupt pages. It requires the mutex.
 func (s *snapshotSet) repairPages() (lost digestSet, err error) {
 	lost, rewritten := digestSet{}, map[protocol.Digest]*paged.Page{}
-	for digest := range s.pages.damaged {
+	for digest := range s.pages.corrupt {
 		_, err := readPage(s.directory, digest)
 		switch page := (*s.pages.newest.Load())[digest]; {
 		case err == nil:
@@ -385,7 +385,7 @@ func (s *snapshotSet) repairPages() (lost digestSet, err error) {
 			}
 		}
 	}
-	clear(s.pages.damaged)
+	clear(s.pages.corrupt)
 	return lost, s.checkWrite(cmp.Or(writePages(s.directory, rewritten), syncPageNames(s.directory, slices.Collect(maps.Keys(rewritten)))))
 }
 

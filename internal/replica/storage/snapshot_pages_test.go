@@ -119,13 +119,13 @@ func TestPagesSurvivePowerLossAtEachSync(t *testing.T) {
 	}
 }
 
-func TestStartWithDamagedPage(t *testing.T) {
+func TestStartWithCorruptPage(t *testing.T) {
 	t.Parallel()
 	chain := newPagedChain(42, 40)
 	original := chain.buildPagedStore(t)
 	source, empty := openTestStore(t, copyDirectory(t, original)), openTestStore(t, t.TempDir())
 	for name, test := range map[string]struct {
-		damaged        *paged.Page
+		corrupt        *paged.Page
 		source         *Store
 		expectedHeight uint64
 	}{
@@ -136,7 +136,7 @@ func TestStartWithDamagedPage(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory := copyDirectory(t, original)
-			flipBit(t, getPagePath(directory, test.damaged.GetDigest()), 20)
+			flipBit(t, getPagePath(directory, test.corrupt.GetDigest()), 20)
 			offline := assert.RequireValue(openWithLimits(t.Context(), directory, Options{Logger: slog.New(slog.DiscardHandler)}, testLimits))
 			if err := offline.CheckFiles(t.Context()); !errors.Is(err, ErrCorrupt) {
 				t.Errorf("the offline check returns %v, expected ErrCorrupt", err)
@@ -146,7 +146,7 @@ func TestStartWithDamagedPage(t *testing.T) {
 			store := openTestStoreWithPeers(t, directory, newTestPeers(t, test.source))
 			chain.requirePagedSnapshot(t, store, test.expectedHeight)
 			chain.applyWithPages(t, store, test.expectedHeight, 40)
-			if test.damaged.GetDigest() == getOwnPage(10).GetDigest() {
+			if test.corrupt.GetDigest() == getOwnPage(10).GetDigest() {
 				assert.CheckErrorText(t, store.scrubPages(100), "checksum")
 				assert.RequireNoError(t, store.repairSnapshots())
 			}

@@ -41,14 +41,14 @@ func TestLargeStateHalvesTheSnapshotRate(t *testing.T) {
 	}
 }
 
-func TestForeignSnapshotIsDiscarded(t *testing.T) {
+func TestMismatchedSnapshotIsDiscarded(t *testing.T) {
 	t.Parallel()
 	chain := newTestChain(1, 12)
 	directory := chain.buildStore(t, 10)
 	assert.RequireNoError(t, os.Rename(getSnapshotPath(newTestChain(2, 12).buildStore(t, 12), 12), getSnapshotPath(directory, 12)))
 	openStore := func(directory string) (*Store, error) {
-		isForeignState := func(state []byte) bool { return bytes.Equal(state, encodeTestState(12).Root) }
-		return openWithLimits(t.Context(), directory, Options{Owner: testOwner, Peers: newTestPeers(t, nil), IsForeignState: isForeignState, Logger: slog.New(slog.DiscardHandler)}, testLimits)
+		hasClusterMismatch := func(state []byte) bool { return bytes.Equal(state, encodeTestState(12).Root) }
+		return openWithLimits(t.Context(), directory, Options{Owner: testOwner, Peers: newTestPeers(t, nil), HasClusterMismatch: hasClusterMismatch, Logger: slog.New(slog.DiscardHandler)}, testLimits)
 	}
 	store := assert.RequireValue(openStore(copyDirectory(t, directory)))
 	defer store.Close()

@@ -208,7 +208,7 @@ func (e *fetchError) Error() string {
 	return fmt.Sprintf("record %d of %s is unavailable: %v", e.requested.First, e.requested.Table, e.cause)
 }
 
-// Is hides ErrCorrupt in the cause: a false response is no damage of this store.
+// Is hides ErrCorrupt in the cause: a false response is no corruption of this store.
 func (e *fetchError) Is(target error) bool {
 	return errors.Is(ErrUnavailable, target) || !errors.Is(ErrCorrupt, target) && errors.Is(e.cause, target)
 }

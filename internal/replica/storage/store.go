@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	// ErrCorrupt reports stored data that is missing or damaged. A store with peers
+	// ErrCorrupt reports stored data that is missing or corrupt. A store with peers
 	// repairs it in the background.
 	ErrCorrupt = durable.ErrCorrupt
 	// ErrMessageUnavailable reports a block, or a message in it, that this party
@@ -66,7 +66,7 @@ type Store struct {
 
 // newStore connects the components, whose files are not open yet.
 func newStore(shared *environment, lock io.Closer) *Store {
-	repairs := &repairer{environment: shared, damage: newDamageSet()}
+	repairs := &repairer{environment: shared, corruption: newCorruptionSet()}
 	chain := &chainStore{environment: shared, repairer: repairs}
 	log := &logStore{environment: shared, repairer: repairs}
 	log.logReader = log.newLogReader(shared.ctx, ReachLocal)
@@ -100,8 +100,8 @@ func (s *Store) BindRepairWaits(ctx context.Context) (unbind func()) {
 	return func() { s.repairer.repairWaitCtx.Store(nil) }
 }
 
-// CheckFiles reports the damage that no read of a block, an entry or a request ID
-// reveals: files that Open had to discard, blocks that a damaged one separates
+// CheckFiles reports the corruption that no read of a block, an entry or a request ID
+// reveals: files that Open had to discard, blocks that a corrupt one separates
 // from the chain, and the remaining pages of the index.
 func (s *Store) CheckFiles(ctx context.Context) error {
 	if err := errors.Join(s.discardedFiles, s.ids.CheckOpenedFiles(), s.scrubPages(math.MaxInt)); err != nil {
@@ -131,7 +131,7 @@ func (s *Store) GetStatus() status.Storage {
 	result := s.GetCounters()
 	begin, end := s.getMissingBlocks()
 	_, isArchiveReliable := s.getArchiveState()
-	result.IsComplete = hasAllRecords && isArchiveReliable && result.DamagedRangeCount == 0 && (begin == end || end-1 <= s.progress.current.Load().PeerArchivedHeight)
+	result.IsComplete = hasAllRecords && isArchiveReliable && result.CorruptRangeCount == 0 && (begin == end || end-1 <= s.progress.current.Load().PeerArchivedHeight)
 	return result
 }
 
@@ -143,7 +143,7 @@ func (s *Store) GetCounters() status.Storage {
 	archiveState, _ := s.getArchiveState()
 	return status.Storage{
 		Archive: archiveState, ArchivedEntryCount: s.GetLeavingSize(),
-		MissingBlockCount: end - begin, ArchivedHeight: s.getArchivedHeight(), DamagedRangeCount: s.repairer.damage.countRanges(),
+		MissingBlockCount: end - begin, ArchivedHeight: s.getArchivedHeight(), CorruptRangeCount: s.repairer.corruption.countRanges(),
 		IndexedEntryCount: s.ids.GetEnd(), IsJoiner: s.getLiveIndex() != s.ids,
 		FreeBytes: fileSystem.Bavail * uint64(fileSystem.Bsize), CapacityBytes: fileSystem.Blocks * uint64(fileSystem.Bsize),
 	}

@@ -3,7 +3,7 @@ package storage
 import "sync/atomic"
 
 // unfetchedEntries is the range [begin, end) of the entries that the backfill has yet to verify. The
-// store may lack any of their records, so an absent one is not damage. begin is the end of the main index.
+// store may lack any of their records, so an absent one is not corruption. begin is the end of the main index.
 type unfetchedEntries struct{ begin, end atomic.Uint64 }
 
 func (l *logStore) setUnfetchedEntries(begin, end uint64) {

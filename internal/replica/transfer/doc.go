@@ -1,5 +1,5 @@
 // Package transfer moves stored data between parties: the headers and envelopes of finalized blocks
-// for a replica that is behind, snapshots, and the records that a store lacks or finds damaged. All
+// for a replica that is behind, snapshots, and the records that a store lacks or finds corrupt. All
 // of them share the store lane, one request scheduler, one server and one budget. No peer is
 // trusted.
 //
@@ -52,7 +52,7 @@
 //
 // A peer that sends false data ranks last, and is named in the replica's log. An old block that is
 // not the parent of the stored child counts as false only if that child is authenticated. Otherwise
-// the child itself may be foreign, and the peer counts as lacking the block.
+// the child itself may be mismatched, and the peer counts as lacking the block.
 //
 // # The budget
 //

@@ -59,7 +59,7 @@ func TestServerAnswersInvalidRequestsWithNothing(t *testing.T) {
 	for _, request := range requests {
 		response := assert.RequireValue(client.fetchFromPeer(t.Context(), 1, request))
 		records, err := DecodeRecords(response.Records, 10)
-		if len(records)+len(response.Frames)+len(response.Headers) > 0 || err != nil || store.GetStatus().DamagedRangeCount > 0 {
+		if len(records)+len(response.Frames)+len(response.Headers) > 0 || err != nil || store.GetStatus().CorruptRangeCount > 0 {
 			t.Fatalf("request %v got response %v and error %v, or was taken for damage", request, response, err)
 		}
 	}

@@ -140,7 +140,7 @@ func (s *session) buildResponse(request *wire.StoreRequest, byteLimit int) *wire
 	return response
 }
 
-// readHeader returns nil if the block is missing or damaged. The certificate is not attached.
+// readHeader returns nil if the block is missing or corrupt. The certificate is not attached.
 func (s *session) readHeader(height uint64) (header *wire.Header, certificate []byte) {
 	finalized, err := s.store.ReadHeader(height)
 	if err != nil {

@@ -21,7 +21,7 @@ type checker struct {
 	// firstIndex is the size of the trusted prefix, or 0.
 	firstIndex  uint64
 	timestampMS uint64 // of the last entry
-	// headIndexes holds the latest entry of each key, by its number in the ledger's key table.
+	// headIndexes holds the latest entry of each key, by its number in the governance state's key table.
 	headIndexes []uint64
 	derivations derivationQueue
 	// prefixNamespaces holds the namespaces that had their roots at the end of the trusted prefix.
@@ -40,11 +40,11 @@ func (c *checker) checkEntry(index uint64, entry []byte) error {
 	if err := c.applyEntry(index, entry); err != nil {
 		return err
 	}
-	switch ledger := c.governance.GetLedger(); entry[0] {
+	switch governanceState := c.governance.GetGovernanceState(); entry[0] {
 	case receipt.TypeActivation:
-		c.derivations.addActivation(ledger, index, entry)
+		c.derivations.addActivation(governanceState, index, entry)
 	case receipt.TypeEpoch:
-		if size := ledger.GetMembership().Switch.TreeSize; size != index+1 {
+		if size := governanceState.GetMembership().Switch.TreeSize; size != index+1 {
 			return fmt.Errorf("epoch entry has tree size %d, expected %d", size, index+1)
 		}
 	}
@@ -82,7 +82,7 @@ func (c *checker) applyEntry(index uint64, entry []byte) error {
 	case entryType == receipt.TypeApprovals:
 		c.proposalCount++
 	case entryType == receipt.TypeEpoch:
-		return c.checkEpoch(c.governance.GetLedger().GetMembership())
+		return c.checkEpoch(c.governance.GetGovernanceState().GetMembership())
 	case entryType == receipt.TypeProposal, entryType == receipt.TypeEpochStart, entryType == receipt.TypeRules:
 	case dkg.IsCeremonyEntry(entryType):
 		return c.ceremonies.Observe(entry)
@@ -143,7 +143,7 @@ func (c *checker) checkRequest(index uint64, entry []byte) error {
 	if err := protocol.ValidateRequestID(request.RequestID); err != nil {
 		return err
 	}
-	table := c.governance.GetLedger().GetKeyTable()
+	table := c.governance.GetGovernanceState().GetKeyTable()
 	number, _ := table.Find(request.KeyID) // The governance checker has found it.
 	switch publicKey, headIndex := table.GetPublicKey(number), c.headIndexes[number]; {
 	case request.PublicKey != publicKey:

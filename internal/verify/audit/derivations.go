@@ -19,11 +19,11 @@ type loggedKey struct {
 	publicKey [32]byte
 }
 
-// addActivation queues the key of an entry that ledger has accepted, if it is derived. It retains entry.
-func (q *derivationQueue) addActivation(ledger *governance.Ledger, index uint64, entry []byte) {
-	activation, _ := receipt.ParseActivationEntry(entry) // The ledger's checker has parsed it.
+// addActivation queues the key of an entry that governance state has accepted, if it is derived. It retains entry.
+func (q *derivationQueue) addActivation(governanceState *governance.State, index uint64, entry []byte) {
+	activation, _ := receipt.ParseActivationEntry(entry) // The governance state's checker has parsed it.
 	if activation.IsDerived() {
-		q.keys = append(q.keys, derive.Key{Root: ledger.FindNamespace(activation.KeyID).Root, ID: activation.KeyID})
+		q.keys = append(q.keys, derive.Key{Root: governanceState.FindNamespace(activation.KeyID).Root, ID: activation.KeyID})
 		q.logged = append(q.logged, loggedKey{index, activation.PublicKey})
 	}
 }

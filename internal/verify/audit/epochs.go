@@ -10,11 +10,11 @@ import (
 // restoreEpoch returns a client whose policy has at least the epoch of the saved entries. It also
 // requests the proofs from that epoch's parties, since those of the client may all have left.
 func (s *scanner) restoreEpoch(ctx context.Context, client *logclient.Client) (*logclient.Client, error) {
-	ledger := s.checker.governance.GetLedger()
-	if ledger == nil || ledger.GetMembership().Epoch <= client.GetPolicy().Epoch {
+	governanceState := s.checker.governance.GetGovernanceState()
+	if governanceState == nil || governanceState.GetMembership().Epoch <= client.GetPolicy().Epoch {
 		return client, nil
 	}
-	membership := ledger.GetMembership()
+	membership := governanceState.GetMembership()
 	var publicURLs []string
 	for _, party := range membership.Parties {
 		publicURLs = append(publicURLs, party.PublicURL)
@@ -35,7 +35,7 @@ func (s *scanner) restoreEpoch(ctx context.Context, client *logclient.Client) (*
 // verifyCheckpointInEpoch verifies s.checkpoint with the keys of the epoch that the last entry has
 // started. It must succeed before that entry is saved, since a later run trusts the saved checkpoint.
 func (s *scanner) verifyCheckpointInEpoch(ctx context.Context) (err error) {
-	policy, epoch := s.client.GetPolicy(), s.checker.governance.GetLedger().GetMembership().Epoch
+	policy, epoch := s.client.GetPolicy(), s.checker.governance.GetGovernanceState().GetMembership().Epoch
 	if epoch > policy.Epoch {
 		if policy, err = s.client.FetchPolicyOfEpoch(ctx, epoch); err != nil {
 			return err

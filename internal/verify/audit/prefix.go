@@ -89,10 +89,10 @@ func (s *scanner) skipPrefix(ctx context.Context, trusted receipt.Checkpoint, tr
 func findFirstIndex(entries []indexedEntry, keys []logclient.ListedKey, size uint64) (firstIndex uint64, err error) {
 	var checker governance.Checker
 	for _, entry := range append(slices.Clip(entries), indexedEntry{index: size}) {
-		ledger := checker.GetLedger()
-		if ledger != nil && checker.CheckComplete() == nil && ledger.GetPendingMembership() == nil &&
-			ledger.CountIndependentKeys() == countKeysBefore(keys, entry.index) && ledger.CountKeys() > 0 &&
-			!slices.ContainsFunc(ledger.ListNamespaces(), func(namespace *governance.Namespace) bool { return namespace.Root == nil }) {
+		governanceState := checker.GetGovernanceState()
+		if governanceState != nil && checker.CheckComplete() == nil && governanceState.GetPendingMembership() == nil &&
+			governanceState.CountIndependentKeys() == countKeysBefore(keys, entry.index) && governanceState.CountKeys() > 0 &&
+			!slices.ContainsFunc(governanceState.ListNamespaces(), func(namespace *governance.Namespace) bool { return namespace.Root == nil }) {
 			firstIndex = entry.index
 		}
 		if entry.data == nil {
@@ -116,7 +116,7 @@ func (c *checker) applyPrefixEntry(index uint64, entry []byte) error {
 	if err := c.governance.CheckEntry(entry); err != nil {
 		return err
 	}
-	switch membership := c.governance.GetLedger().GetMembership(); entry[0] {
+	switch membership := c.governance.GetGovernanceState().GetMembership(); entry[0] {
 	case receipt.TypeGenesis:
 		return c.checkGenesis(membership)
 	case receipt.TypeApprovals:
@@ -133,17 +133,17 @@ func (c *checker) applyPrefixEntry(index uint64, entry []byte) error {
 
 // endPrefix follows the last applyPrefixEntry.
 func (c *checker) endPrefix(firstIndex uint64) {
-	ledger := c.governance.GetLedger()
+	governanceState := c.governance.GetGovernanceState()
 	publicKeys := [][32]byte{[32]byte(c.policy.Log.PublicKey)}
 	for number := range keytable.Number(len(c.headIndexes)) {
-		publicKeys = append(publicKeys, ledger.GetKeyTable().GetPublicKey(number))
+		publicKeys = append(publicKeys, governanceState.GetKeyTable().GetPublicKey(number))
 	}
-	c.prefixNamespaces = ledger.GetNamespaces()
+	c.prefixNamespaces = governanceState.GetNamespaces()
 	rootPrefixes := map[[32]byte]string{}
 	for prefix, namespace := range c.prefixNamespaces.IterateAll() {
 		rootPrefixes[namespace.Root.PublicKey] = prefix
 	}
-	c.firstIndex, c.ceremonies = firstIndex, dkg.NewAuditorAfter(ledger.GetMembership(), publicKeys, rootPrefixes)
+	c.firstIndex, c.ceremonies = firstIndex, dkg.NewAuditorAfter(governanceState.GetMembership(), publicKeys, rootPrefixes)
 }
 
 // adoptPrefixKey reports whether entry is a request or cancellation with an unknown key that the trusted
@@ -158,12 +158,12 @@ func (c *checker) adoptPrefixKey(entry []byte) bool {
 	} else if cancellation, err := receipt.ParseCancellationEntry(entry); err == nil {
 		keyID = cancellation.KeyID
 	}
-	ledger := c.governance.GetLedger()
+	governanceState := c.governance.GetGovernanceState()
 	namespace, isDerived := c.prefixNamespaces.FindPrefixOf(keyID)
-	if _, isKnown := ledger.FindActiveKey(keyID); !isDerived || isKnown || protocol.ValidateName("key_id", keyID) != nil {
+	if _, isKnown := governanceState.FindActiveKey(keyID); !isDerived || isKnown || protocol.ValidateName("key_id", keyID) != nil {
 		return false
 	}
-	ledger.AddDerivedKey(namespace, keyID, namespace.Root.ComputeKey(keyID).PublicKey, 0)
+	governanceState.AddDerivedKey(namespace, keyID, namespace.Root.ComputeKey(keyID).PublicKey, 0)
 	c.headIndexes = append(c.headIndexes, 0)
 	return true
 }

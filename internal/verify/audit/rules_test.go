@@ -14,23 +14,23 @@ func TestReadersRequireTheApprovalsOfNewRules(t *testing.T) {
 	cluster, stateDirectory := logtest.NewCluster(t), t.TempDir()
 	cluster.RulesVersion = protocol.BlockVersion4
 	log, activation := cluster.NewLog(), cluster.ListActivationEntries(protocol.MaxBlockVersion)
-	readLog := func() (auditErr, ledgerErr error) {
+	readLog := func() (auditErr, stateErr error) {
 		view := log.Publish()
 		cluster.Serve(protocol.AllParties, view)
 		_, auditErr = runAudit(t, cluster, stateDirectory)
-		_, ledgerErr = cluster.NewClient(logclient.Options{}).ReplayLedger(t.Context(), view.Checkpoint)
-		return auditErr, ledgerErr
+		_, stateErr = cluster.NewClient(logclient.Options{}).ReplayGovernance(t.Context(), view.Checkpoint)
+		return auditErr, stateErr
 	}
 	requireErrors := func(expected string) {
 		t.Helper()
-		auditErr, ledgerErr := readLog()
+		auditErr, stateErr := readLog()
 		assert.CheckErrorText(t, auditErr, expected)
-		assert.CheckErrorText(t, ledgerErr, expected)
+		assert.CheckErrorText(t, stateErr, expected)
 	}
 	requireSuccess := func() {
 		t.Helper()
-		if auditErr, ledgerErr := readLog(); auditErr != nil || ledgerErr != nil {
-			t.Fatalf("the audit has error %v and the ledger %v", auditErr, ledgerErr)
+		if auditErr, stateErr := readLog(); auditErr != nil || stateErr != nil {
+			t.Fatalf("the audit has error %v and the governance state %v", auditErr, stateErr)
 		}
 	}
 	requireSuccess()
@@ -41,7 +41,7 @@ func TestReadersRequireTheApprovalsOfNewRules(t *testing.T) {
 	requireSuccess()
 	log.AddEntries(governance.MarshalRulesEntry(logtest.TimestampMS, protocol.MaxBlockVersion+1))
 	requireErrors("upgrade it")
-	// A monitor reads the proposals without a ledger.
+	// A monitor reads the proposals without a governance state.
 	visit := func(*logclient.LoggedProposal) error { return nil }
 	assert.CheckErrorText(t, cluster.NewClient(logclient.Options{}).VisitProposals(t.Context(), log.Publish().Checkpoint, 0, visit), "upgrade it")
 }

@@ -84,8 +84,8 @@ func (s *scanner) scanLog(ctx context.Context, head receipt.Checkpoint, readBund
 	return &Summary{
 		Origin: head.Origin, Size: head.Size, Root: head.Root[:], FirstIndex: s.checker.firstIndex, ResumedSize: resumedSize, Warnings: []string{},
 		RequestCount: s.checker.requestCount, CancellationCount: s.checker.cancellationCount,
-		KeyCount: len(s.checker.headIndexes), Epoch: s.checker.governance.GetLedger().GetMembership().Epoch, ProposalCount: s.checker.proposalCount,
-		Voids: s.checker.governance.GetLedger().ListVoids(),
+		KeyCount: len(s.checker.headIndexes), Epoch: s.checker.governance.GetGovernanceState().GetMembership().Epoch, ProposalCount: s.checker.proposalCount,
+		Voids: s.checker.governance.GetGovernanceState().ListVoids(),
 	}, nil
 }
 
@@ -164,7 +164,7 @@ func (s *scanner) fillBundle(ctx context.Context, target *bundle, readBundle Bun
 // addRequestID records what the next entry owns: its ID and, from block version 5 on, the canonical form too.
 func (s *scanner) addRequestID(own, canonical fingerprint) error {
 	err := s.requestIDs.addRequest(own, s.nextIndex)
-	if err != nil || canonical == (fingerprint{}) || s.checker.governance.GetLedger().GetRulesVersion() < protocol.BlockVersion5 {
+	if err != nil || canonical == (fingerprint{}) || s.checker.governance.GetGovernanceState().GetRulesVersion() < protocol.BlockVersion5 {
 		return err
 	}
 	return s.requestIDs.addRequest(canonical, s.nextIndex)

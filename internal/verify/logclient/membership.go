@@ -61,5 +61,5 @@ func (c *Client) fetchGenesis(ctx context.Context) (*protocol.Membership, error)
 	if err := checker.CheckEntry(entry); err != nil {
 		return nil, err
 	}
-	return checker.GetLedger().GetMembership(), nil
+	return checker.GetGovernanceState().GetMembership(), nil
 }

@@ -22,11 +22,11 @@ func (c *Client) FetchPublicState(ctx context.Context, checkpoint receipt.Checkp
 	if _, isUnknown := errors.AsType[*protocol.UnknownRulesError](err); err == nil || isUnknown {
 		return state, err
 	}
-	ledger, err := c.ReplayLedger(ctx, checkpoint)
+	governanceState, err := c.ReplayGovernance(ctx, checkpoint)
 	if err != nil {
 		return nil, err
 	}
-	return ledger.GetPermissions().BuildState(), nil
+	return governanceState.GetPermissions().BuildState(), nil
 }
 
 // FetchSignedState is FetchPublicState, but fails instead of reading the proposals.
@@ -45,18 +45,18 @@ func (c *Client) FetchSignedState(ctx context.Context, size uint64) (*governance
 	return state, nil
 }
 
-// FetchLedger returns the submitters, grants, freezes, limits and voids under checkpoint, and possibly later ones.
-// All keys of the ledger are pending, and it knows no spending. Of the applied proposals it need only know that
+// FetchGovernanceState returns the submitters, grants, freezes, limits and voids under checkpoint, and possibly later ones.
+// All keys of the governance state are pending, and it knows no spending. Of the applied proposals it need only know that
 // with proposalDigest, which may be zero. Its cost, its trust and its fallback are those of FetchPublicState.
-func (c *Client) FetchLedger(ctx context.Context, checkpoint receipt.Checkpoint, proposalDigest protocol.Digest) (*governance.Ledger, error) {
-	var state governance.LedgerState
-	agreed, err := c.fetchAgreedState(ctx, checkpoint.Size, governance.LedgerStateView, "&proposal="+proposalDigest.String())
+func (c *Client) FetchGovernanceState(ctx context.Context, checkpoint receipt.Checkpoint, proposalDigest protocol.Digest) (*governance.State, error) {
+	var state governance.FullState
+	agreed, err := c.fetchAgreedState(ctx, checkpoint.Size, governance.FullStateView, "&proposal="+proposalDigest.String())
 	if err == nil && json.Unmarshal(agreed, &state) == nil && bytes.Equal(state.Proposal, proposalDigest[:]) {
-		if ledger, err := state.BuildLedger(); err == nil {
-			return ledger, nil
+		if governanceState, err := state.BuildState(); err == nil {
+			return governanceState, nil
 		}
 	}
-	return c.ReplayLedger(ctx, checkpoint)
+	return c.ReplayGovernance(ctx, checkpoint)
 }
 
 // fetchAgreedState returns the State that three parties have signed. parameters continues the query.

@@ -26,7 +26,7 @@ func TestPublicStateEqualsTheReplayAndCostsOneRequestForEachParty(t *testing.T) 
 	hiding.HidesProposals = true
 	cluster.Serve(protocol.AllParties, view)
 	client := cluster.NewClient(logclient.Options{})
-	expected := assert.RequireValue(json.Marshal(assert.RequireValue(client.ReplayLedger(t.Context(), view.Checkpoint)).GetPermissions().BuildState()))
+	expected := assert.RequireValue(json.Marshal(assert.RequireValue(client.ReplayGovernance(t.Context(), view.Checkpoint)).GetPermissions().BuildState()))
 	rewriteURL := func(handler http.Handler, path, query string) http.Handler {
 		return logtest.RoutePrefix("/proposals/", http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if request.URL.RawQuery == "" {

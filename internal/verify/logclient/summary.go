@@ -38,7 +38,7 @@ func (c *Client) fetchSummary(ctx context.Context, checkpoint receipt.Checkpoint
 	})
 	switch {
 	case errors.Is(err, errNoSummary):
-		return c.summarizeLedger(ctx, checkpoint)
+		return c.summarizeGovernanceState(ctx, checkpoint)
 	case err != nil:
 		return nil, err
 	case agreed[0].RulesVersion > protocol.MaxBlockVersion:
@@ -47,10 +47,10 @@ func (c *Client) fetchSummary(ctx context.Context, checkpoint receipt.Checkpoint
 	return &agreed[0], nil
 }
 
-func (c *Client) summarizeLedger(ctx context.Context, checkpoint receipt.Checkpoint) (*governance.Summary, error) {
-	ledger, err := c.ReplayLedger(ctx, checkpoint)
+func (c *Client) summarizeGovernanceState(ctx context.Context, checkpoint receipt.Checkpoint) (*governance.Summary, error) {
+	governanceState, err := c.ReplayGovernance(ctx, checkpoint)
 	if err != nil {
 		return nil, err
 	}
-	return &governance.Summary{Epoch: ledger.GetMembership().Epoch, RulesVersion: ledger.GetRulesVersion(), Voids: ledger.ListVoids()}, nil
+	return &governance.Summary{Epoch: governanceState.GetMembership().Epoch, RulesVersion: governanceState.GetRulesVersion(), Voids: governanceState.ListVoids()}, nil
 }

@@ -133,7 +133,7 @@ func (d *Disk) IsPowerLost() bool {
 }
 
 // SyncAll makes everything durable, such as files that the test itself has written
-// or damaged, and restores the power. The code under test must have stopped.
+// or corrupt, and restores the power. The code under test must have stopped.
 func (d *Disk) SyncAll() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

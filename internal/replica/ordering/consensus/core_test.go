@@ -205,7 +205,7 @@ func TestVerifyFinalizationRejectsOtherCertificates(t *testing.T) {
 	}
 }
 
-func TestNewRejectsForeignVoteLog(t *testing.T) {
+func TestNewRejectsMismatchedVoteLog(t *testing.T) {
 	own := CreateFirstStartRecord(testCluster.Genesis, fixtureParty)
 	for expected, record := range map[string][]byte{
 		"belongs to party-1": CreateFirstStartRecord(testCluster.Genesis, 1),

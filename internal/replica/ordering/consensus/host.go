@@ -66,7 +66,7 @@ type Stored struct {
 	// VoteLogLost is true if the vote log was missing or corrupt.
 	VoteLogLost bool
 	// VoteLogUncertain is true if the vote log may lack votes, because it is a copy or its
-	// end was damaged. The party then needs five reports before it serves or resumes.
+	// end was corrupt. The party then needs five reports before it serves or resumes.
 	VoteLogUncertain bool
 	// Previous is the stopped Core of an earlier epoch in the same process, or nil.
 	Previous *Core

@@ -90,23 +90,23 @@ func TestCorruptSegmentIsDiscarded(t *testing.T) {
 	requireRestored(t, directory, 9)
 }
 
-// The damage stands for a read error that ends. No peer may hold the envelopes of a finalized block.
+// The corruption stands for a read error that ends. No peer may hold the envelopes of a finalized block.
 func TestCorruptSegmentIsKeptUntilItsEnvelopesHaveExpired(t *testing.T) {
 	directory := t.TempDir()
 	path, envelope := filepath.Join(directory, "000000000000"), buildEnvelope(time.Now().Add(protocol.MaxEnvelopeLifetime).UnixMilli())
 	s, _ := openSpool(directory)
 	assert.RequireNoError(t, errors.Join(s.Write([]*protocol.Envelope{envelope}, 0), s.Close()))
 	intact := assert.RequireValue(os.ReadFile(path))
-	openWithDamage := func(durableTimeMS uint64) (statErr error) {
+	openWithCorruption := func(durableTimeMS uint64) (statErr error) {
 		assert.RequireNoError(t, os.WriteFile(path, make([]byte, len(intact)), 0o600))
 		assert.RequireNoError(t, assert.RequireValue(Open(directory, slog.New(slog.DiscardHandler), durableTimeMS)).Close())
 		_, statErr = os.Stat(path)
 		return statErr
 	}
-	assert.RequireNoError(t, openWithDamage(envelope.NotAfterMS))
+	assert.RequireNoError(t, openWithCorruption(envelope.NotAfterMS))
 	assert.RequireNoError(t, os.WriteFile(path, intact, 0o600))
 	requireRestored(t, directory, envelope.NotAfterMS)
-	if err := openWithDamage(uint64(time.Now().Add(10 * time.Minute).UnixMilli())); !errors.Is(err, os.ErrNotExist) {
+	if err := openWithCorruption(uint64(time.Now().Add(10 * time.Minute).UnixMilli())); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("the expired segment has error %v, expected os.ErrNotExist", err)
 	}
 }

@@ -126,7 +126,7 @@ func (x *Index) selectMerge(within partition) (sources []*run) {
 	isOverfull := within != allFingerprints && within == x.selectOverfullPartition()
 	end, newerCount := len(runs), uint64(0)
 	for i, candidate := range slices.Backward(runs) {
-		if candidate.isMerging || candidate.isDamaged.Load() {
+		if candidate.isMerging || candidate.isCorrupt.Load() {
 			end, newerCount = i, 0
 			continue
 		}

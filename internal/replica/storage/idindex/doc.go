@@ -27,18 +27,18 @@
 // the partition in which they are largest is merged into its base. So a new ID costs about one read
 // at any size of the index.
 //
-// # Damage
+// # Corruption
 //
 // A missing pair would let an ID be logged twice, so every part is checked. In memory, every 64
 // bytes of a filter have a parity byte, and after a flipped bit the lookup reads the run. The
 // scrubber looks up each pair of a run in its filter.
 //
 // A run's checksums are seeded with a salt that depends on the index's key and the run's range, so
-// a file of another index counts as damage. Every 256 pages of a run are followed by 8 parity
-// pages. A lookup reconstructs a damaged page from them, and so does not wait while the run is
+// a file of another index counts as corruption. Every 256 pages of a run are followed by 8 parity
+// pages. A lookup reconstructs a corrupt page from them, and so does not wait while the run is
 // built again from the log. It does wait if two pages under one parity page are lost.
 //
 // Runs of version 2 have neither the salt nor parity pages. Until merges have replaced them, each
 // start looks up the last 256 requests of each, and builds the index again if one is missing. A
-// later change of such a file's size or modification time counts as damage.
+// later change of such a file's size or modification time counts as corruption.
 package idindex

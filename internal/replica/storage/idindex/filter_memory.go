@@ -64,7 +64,7 @@ func (r *run) queryFilter(fingerprint uint64) (isContained, isIntact bool) {
 	return r.filter.shards[r.getShard(fingerprint)].queryKey(fingerprint)
 }
 
-// checkFilterContains fails if the filter in memory is damaged for, or rejects, one of the encoded pairs of the run.
+// checkFilterContains fails if the filter in memory is corrupt for, or rejects, one of the encoded pairs of the run.
 func (r *run) checkFilterContains(pairs []byte) error {
 	r.filterMutex.RLock()
 	defer r.filterMutex.RUnlock()
@@ -127,7 +127,7 @@ func (x *Index) maintainFilters() {
 		case err == nil || x.ctx.Err() != nil:
 		case unfiltered.isClosed.Load():
 			// A merge has replaced the run.
-		case unfiltered.isDamaged.Load():
+		case unfiltered.isCorrupt.Load():
 			x.onFailure(err)
 		default:
 			x.checkWrite(err)
@@ -149,14 +149,14 @@ func (x *Index) balanceFilters() (unfiltered *run) {
 			listed.setFilter(nil)
 		}
 		needsFilter := fitsLimit && listed.getFilterSize() == 0 && !x.isBulkLoading.Load() || listed.isFilterDiscarded.Load()
-		if unfiltered == nil && needsFilter && !listed.isDamaged.Load() && !listed.isClosed.Load() {
+		if unfiltered == nil && needsFilter && !listed.isCorrupt.Load() && !listed.isClosed.Load() {
 			unfiltered = listed
 		}
 	}
 	return unfiltered
 }
 
-// loadFilter discards the file if it is damaged, or missing as in an index of an earlier release.
+// loadFilter discards the file if it is corrupt, or missing as in an index of an earlier release.
 func (x *Index) loadFilter(source *run) error {
 	loaded, err := x.readFilter(source)
 	if !errors.Is(err, durable.ErrCorrupt) {

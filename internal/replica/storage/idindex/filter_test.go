@@ -132,7 +132,7 @@ func TestLargeFilterIsSyncedInSteps(t *testing.T) {
 	}
 }
 
-func TestMissingDamagedAndForeignFiltersAreBuiltAgain(t *testing.T) {
+func TestMissingCorruptAndMismatchedFiltersAreBuiltAgain(t *testing.T) {
 	t.Parallel()
 	directory, otherDirectory := t.TempDir(), t.TempDir()
 	index, log := buildTestIndex(t, directory)
@@ -141,10 +141,10 @@ func TestMissingDamagedAndForeignFiltersAreBuiltAgain(t *testing.T) {
 	expected := assert.RequireValue(os.ReadFile(runs[1].getFilterPath()))
 
 	// An index with another key writes an empty filter for a run with the same number and counts.
-	foreign := assert.RequireValue(openRun(directory, runs[2].runInfo))
-	defer foreign.Close()
-	foreign.End = 0
-	assert.RequireNoError(t, openTestIndex(t, otherDirectory).writeFilter(foreign))
+	mismatched := assert.RequireValue(openRun(directory, runs[2].runInfo))
+	defer mismatched.Close()
+	mismatched.End = 0
+	assert.RequireNoError(t, openTestIndex(t, otherDirectory).writeFilter(mismatched))
 	assert.RequireNoError(t, os.Remove(runs[0].getFilterPath()))
 	assert.RequireNoError(t, os.WriteFile(runs[1].getFilterPath(), slices.Concat(expected[:40], make([]byte, len(expected)-40)), 0o600))
 
@@ -161,15 +161,15 @@ func TestMissingDamagedAndForeignFiltersAreBuiltAgain(t *testing.T) {
 	}
 }
 
-func TestScrubFindsDamagedFilterInMemoryAndOnDisk(t *testing.T) {
+func TestScrubFindsCorruptFilterInMemoryAndOnDisk(t *testing.T) {
 	t.Parallel()
 	index, log := buildTestIndex(t, t.TempDir())
-	damaged := index.listRuns()[0]
-	for _, damage := range []func(){
-		func() { clear(damaged.filter.shards[0].fingerprints) },
-		func() { assert.RequireNoError(t, os.Truncate(damaged.getFilterPath(), 50)) },
+	corrupt := index.listRuns()[0]
+	for _, corruption := range []func(){
+		func() { clear(corrupt.filter.shards[0].fingerprints) },
+		func() { assert.RequireNoError(t, os.Truncate(corrupt.getFilterPath(), 50)) },
 	} {
-		damage()
+		corruption()
 		if err := index.Scrub(t.Context(), func(int) error { return nil }); !errors.Is(err, durable.ErrCorrupt) {
 			t.Fatalf("Scrub returned %v, expected ErrCorrupt", err)
 		}
@@ -179,27 +179,27 @@ func TestScrubFindsDamagedFilterInMemoryAndOnDisk(t *testing.T) {
 	}
 }
 
-// The scrubber reports the damage a second time between the rename of the new file and its read.
+// The scrubber reports the corruption a second time between the rename of the new file and its read.
 func TestFilterDiscardedDuringItsRebuildDoesNotStopIndex(t *testing.T) {
 	t.Parallel()
 	directory, log := t.TempDir(), new(testLog)
 	index := openTestIndex(t, directory)
 	log.insertRandomPairs(t, index, rand.New(rand.NewPCG(19, 20)), 100)
 	flushIndex(t, index)
-	damaged := index.listRuns()[0]
-	discardOnce := sync.OnceFunc(func() { index.discardFilter(damaged) })
+	corrupt := index.listRuns()[0]
+	discardOnce := sync.OnceFunc(func() { index.discardFilter(corrupt) })
 	durabletest.SetSyncHook(t, directory, func(file *os.File) error {
 		if file.Name() == directory {
 			discardOnce()
 		}
 		return nil
 	})
-	assert.RequireNoError(t, os.Truncate(damaged.getFilterPath(), 50))
+	assert.RequireNoError(t, os.Truncate(corrupt.getFilterPath(), 50))
 	if err := index.Scrub(t.Context(), skipThrottling); !errors.Is(err, durable.ErrCorrupt) {
 		t.Fatalf("Scrub returned %v, expected ErrCorrupt", err)
 	}
 	assert.RequireNoError(t, index.Repair(t.Context(), log.scanPairs))
-	assert.RequireNoError(t, index.verifyFilterFile(t.Context(), damaged, skipThrottling))
+	assert.RequireNoError(t, index.verifyFilterFile(t.Context(), corrupt, skipThrottling))
 	assert.RequireNoError(t, index.Insert(nil, 0))
 }
 

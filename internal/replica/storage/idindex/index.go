@@ -74,7 +74,7 @@ type Index struct {
 	isBulkLoading atomic.Bool
 	nextRunNumber atomic.Uint64
 	pageReadCount atomic.Uint64
-	// discardedFiles describes the damaged and missing files that Open found.
+	// discardedFiles describes the corrupt and missing files that Open found.
 	discardedFiles error
 
 	ctx        context.Context
@@ -104,7 +104,7 @@ type Index struct {
 }
 
 // Open opens or creates the index in directory. Its end is at most log.Size, and
-// lower if files are missing or damaged. It loads the filters in the background.
+// lower if files are missing or corrupt. It loads the filters in the background.
 // onFailure is called if background work finds corruption, which Repair removes, or
 // with ErrStopped if a background write fails, after which all do.
 func Open(directory string, limits Limits, log TreeHead, onFailure func(error)) (*Index, error) {
@@ -130,7 +130,7 @@ func openIndex(directory string, limits Limits, onFailure func(error), loadManif
 	return x, nil
 }
 
-// CheckOpenedFiles returns an ErrCorrupt for each damaged file that Open discarded, or nil.
+// CheckOpenedFiles returns an ErrCorrupt for each corrupt file that Open discarded, or nil.
 func (x *Index) CheckOpenedFiles() error { return x.discardedFiles }
 
 func getEnd(runs []*run) (end uint64) {

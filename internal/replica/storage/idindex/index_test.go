@@ -172,14 +172,14 @@ func TestOpenKeepsPrefixBeforeMissingRun(t *testing.T) {
 	}
 }
 
-func TestRepairRebuildsOnlyDamagedRun(t *testing.T) {
+func TestRepairRebuildsOnlyCorruptRun(t *testing.T) {
 	t.Parallel()
 	index, log := buildTestIndex(t, t.TempDir())
 	runs := index.listRuns()
-	for _, damaged := range []*run{runs[2], runs[len(runs)-1]} {
-		assert.RequireValue(damaged.file.WriteAt([]byte("damage"), damaged.getPageOffset(1)))
-		_, _, parityOffset := damaged.getBatch(1)
-		assert.RequireValue(damaged.file.WriteAt([]byte("parity damage"), parityOffset+pageSize))
+	for _, corrupt := range []*run{runs[2], runs[len(runs)-1]} {
+		assert.RequireValue(corrupt.file.WriteAt([]byte("damage"), corrupt.getPageOffset(1)))
+		_, _, parityOffset := corrupt.getBatch(1)
+		assert.RequireValue(corrupt.file.WriteAt([]byte("parity damage"), parityOffset+pageSize))
 		for _, err := range []error{index.Scrub(t.Context(), func(int) error { return nil }), log.searchAllPairs(t, index)} {
 			if !errors.Is(err, durable.ErrCorrupt) {
 				t.Fatalf("error is %v, expected ErrCorrupt", err)
@@ -192,7 +192,7 @@ func TestRepairRebuildsOnlyDamagedRun(t *testing.T) {
 	}
 }
 
-func TestMergeDoesNotCopyDamage(t *testing.T) {
+func TestMergeDoesNotCopyCorruption(t *testing.T) {
 	t.Parallel()
 	random, failures, log := rand.New(rand.NewPCG(7, 8)), make(chan error, 1), new(testLog)
 	index, err := Open(t.TempDir(), testLimits, testTreeHead, func(err error) { failures <- err })
@@ -239,7 +239,7 @@ func TestOpenTruncatesToLastTreeHeadWithinLog(t *testing.T) {
 	}
 }
 
-func TestScrubWritesDamagedManifestAgain(t *testing.T) {
+func TestScrubWritesCorruptManifestAgain(t *testing.T) {
 	t.Parallel()
 	directory, log := t.TempDir(), new(testLog)
 	index := openTestIndex(t, directory)

@@ -248,7 +248,7 @@ func (x *Index) Clear() error {
 	return x.truncateRuns(0)
 }
 
-// scrubManifest writes a damaged or replaced manifest again, because a start without it
+// scrubManifest writes a corrupt or replaced manifest again, because a start without it
 // indexes the whole log. It still returns the corruption.
 func (x *Index) scrubManifest() error {
 	x.manifestMutex.Lock()

@@ -22,21 +22,21 @@ func (x *Index) Scrub(ctx context.Context, throttle func(byteCount int) error) e
 }
 
 func (x *Index) scrubFiles(ctx context.Context, runs []*run, throttle func(byteCount int) error) error {
-	damage := x.scrubManifest()
+	corruption := x.scrubManifest()
 	for _, listed := range runs {
 		err := x.scrubRun(ctx, listed, throttle)
 		if err == nil || listed.isClosed.Load() {
 			continue // A merge has read and replaced a closed run.
 		}
-		damage = errors.Join(damage, err)
+		corruption = errors.Join(corruption, err)
 		if !errors.Is(err, durable.ErrCorrupt) {
 			break
 		}
-		if !listed.isDamaged.Load() {
+		if !listed.isCorrupt.Load() {
 			x.discardFilter(listed)
 		}
 	}
-	return damage
+	return corruption
 }
 
 func (x *Index) scrubRun(ctx context.Context, source *run, throttle func(byteCount int) error) error {
@@ -77,37 +77,37 @@ func (x *Index) Repair(ctx context.Context, scan Scanner) error {
 	defer context.AfterFunc(ctx, x.notifyChange)()
 	firstNewNumber := x.nextRunNumber.Load()
 	for {
-		damaged, err := x.findDamagedRun(ctx)
+		corrupt, err := x.findCorruptRun(ctx)
 		if err != nil {
 			return err
 		}
-		if damaged == nil {
+		if corrupt == nil {
 			newRuns := slices.DeleteFunc(slices.Clone(x.listRuns()), func(r *run) bool { return r.Number < firstNewNumber })
 			return x.scrubFiles(ctx, newRuns, skipThrottling)
 		}
-		if err := x.rebuildRun(damaged, scan); err != nil {
+		if err := x.rebuildRun(corrupt, scan); err != nil {
 			return err
 		}
 	}
 }
 
-// CheckRuns returns an ErrCorrupt if a read has found a run damaged that Repair has not replaced.
+// CheckRuns returns an ErrCorrupt if a read has found a run corrupt that Repair has not replaced.
 func (x *Index) CheckRuns() error {
 	for _, listed := range x.listRuns() {
-		if listed.isDamaged.Load() {
+		if listed.isCorrupt.Load() {
 			return durable.NewCorruptError("%s is damaged", listed.file.Name())
 		}
 	}
 	return nil
 }
 
-// findDamagedRun waits for the end of a merge that reads the run. No new merge selects it.
+// findCorruptRun waits for the end of a merge that reads the run. No new merge selects it.
 // It returns no run only once no filter is discarded, or with an error.
-func (x *Index) findDamagedRun(ctx context.Context) (*run, error) {
+func (x *Index) findCorruptRun(ctx context.Context) (*run, error) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	for ; x.err == nil && ctx.Err() == nil; x.changed.Wait() {
-		i := slices.IndexFunc(x.runs, func(r *run) bool { return r.isDamaged.Load() })
+		i := slices.IndexFunc(x.runs, func(r *run) bool { return r.isCorrupt.Load() })
 		if i >= 0 && !x.runs[i].isMerging {
 			return x.runs[i], nil
 		}
@@ -118,21 +118,21 @@ func (x *Index) findDamagedRun(ctx context.Context) (*run, error) {
 	return nil, errors.Join(x.err, ctx.Err())
 }
 
-// rebuildRun is an external merge sort of the pairs that damaged covers.
-func (x *Index) rebuildRun(damaged *run, scan Scanner) (err error) {
+// rebuildRun is an external merge sort of the pairs that corrupt covers.
+func (x *Index) rebuildRun(corrupt *run, scan Scanner) (err error) {
 	var sorted []*run
 	defer func() { err = errors.Join(err, removeRuns(sorted...)) }()
 	var buffer []Pair
-	err = scan(damaged.Begin, damaged.End, func(pairs []Pair, end uint64) error {
+	err = scan(corrupt.Begin, corrupt.End, func(pairs []Pair, end uint64) error {
 		for _, pair := range pairs {
-			if damaged.Partition.containsFingerprint(pair.Fingerprint) {
+			if corrupt.Partition.containsFingerprint(pair.Fingerprint) {
 				buffer = append(buffer, pair)
 			}
 		}
-		if end < damaged.End && len(buffer) < sortBufferFactor*x.limits.MemtablePairs {
+		if end < corrupt.End && len(buffer) < sortBufferFactor*x.limits.MemtablePairs {
 			return nil
 		}
-		info := damaged.runInfo
+		info := corrupt.runInfo
 		info.PairCount = uint64(len(buffer))
 		created, err := x.writeRun(info, sortPairs(buffer), skipThrottling)
 		x.checkWrite(err)
@@ -142,7 +142,7 @@ func (x *Index) rebuildRun(damaged *run, scan Scanner) (err error) {
 		return err
 	})
 	if err == nil {
-		err = x.mergeRuns(sorted, []*run{damaged})
+		err = x.mergeRuns(sorted, []*run{corrupt})
 		x.checkWrite(err)
 	}
 	return err

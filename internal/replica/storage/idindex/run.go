@@ -105,8 +105,8 @@ type run struct {
 	opened os.FileInfo
 	// isMerging is guarded by Index.mutex.
 	isMerging           bool
-	isDamaged, isClosed atomic.Bool
-	// isFilterDiscarded is set until a damaged or missing filter file has been written and read back.
+	isCorrupt, isClosed atomic.Bool
+	// isFilterDiscarded is set until a corrupt or missing filter file has been written and read back.
 	isFilterDiscarded atomic.Bool
 
 	// filterMutex keeps the memory of filter mapped while a search uses it.
@@ -115,10 +115,10 @@ type run struct {
 	filter *filter
 }
 
-// checkRead marks the run as damaged if err reports corruption, and returns err.
+// checkRead marks the run as corrupt if err reports corruption, and returns err.
 func (r *run) checkRead(err error) error {
 	if errors.Is(err, durable.ErrCorrupt) {
-		r.isDamaged.Store(true)
+		r.isCorrupt.Store(true)
 	}
 	return err
 }
@@ -138,7 +138,7 @@ func openRun(directory string, info runInfo) (*run, error) {
 }
 
 // readPages fills pages from firstPage onwards. The checksums of a run of version 2 also hold
-// for a foreign one, so any write to its file since the start counts as damage.
+// for a mismatched one, so any write to its file since the start counts as corruption.
 func (r *run) readPages(pages []byte, firstPage uint64) error {
 	if err := durable.ReadAt(r.file, pages, r.getPageOffset(firstPage)); err != nil || r.Salt != 0 {
 		return err

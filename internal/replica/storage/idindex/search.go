@@ -137,8 +137,8 @@ func (x *Index) appendCandidates(candidates []Candidate, next lookup, buffer *pa
 	return candidates, nil
 }
 
-// readPairs reads a page of source into page. If it can reconstruct a damaged one, it
-// reports the damage through onFailure instead of its result.
+// readPairs reads a page of source into page. If it can reconstruct a corrupt one, it
+// reports the corruption through onFailure instead of its result.
 func (x *Index) readPairs(source *run, page []byte, pageNumber uint64) (pairs []byte, err error) {
 	x.pageReadCount.Add(1)
 	if err = source.readPages(page, pageNumber); err == nil {
@@ -151,7 +151,7 @@ func (x *Index) readPairs(source *run, page []byte, pageNumber uint64) (pairs []
 	if parityErr != nil {
 		return nil, errors.Join(err, parityErr)
 	}
-	if !source.isDamaged.Swap(true) {
+	if !source.isCorrupt.Swap(true) {
 		x.onFailure(err)
 	}
 	return pairs, nil

@@ -297,7 +297,7 @@ func (s viewSource) SignProposalList(size uint64) cosign.ProposalList {
 }
 
 // replayProposals passes over an entry that breaks the rules.
-func (s viewSource) replayProposals() *governance.Ledger {
+func (s viewSource) replayProposals() *governance.State {
 	var checker governance.Checker
 	for index := range s.view.Size {
 		entry, err := s.view.log.Store.ReadEntry(index)
@@ -305,12 +305,12 @@ func (s viewSource) replayProposals() *governance.Ledger {
 			_ = checker.CheckEntry(entry)
 		}
 	}
-	return checker.GetLedger()
+	return checker.GetGovernanceState()
 }
 
 func (s viewSource) SignSummary(size uint64) governance.Summary {
-	ledger := s.replayProposals()
-	summary := governance.Summary{Epoch: ledger.GetMembership().Epoch, RulesVersion: ledger.GetRulesVersion(), Voids: ledger.ListVoids()}
+	governanceState := s.replayProposals()
+	summary := governance.Summary{Epoch: governanceState.GetMembership().Epoch, RulesVersion: governanceState.GetRulesVersion(), Voids: governanceState.ListVoids()}
 	if s.view.EditSummary != nil {
 		s.view.EditSummary(&summary)
 	}

@@ -19,7 +19,7 @@ func buildSingleRunIndex(t *testing.T, directory string, seed uint64) (*Index, *
 	return index, log
 }
 
-func requireScrubFindsDamage(t *testing.T, index *Index) {
+func requireScrubFindsCorruption(t *testing.T, index *Index) {
 	t.Helper()
 	if err := index.Scrub(t.Context(), skipThrottling); !errors.Is(err, durable.ErrCorrupt) {
 		t.Fatalf("Scrub returned %v, expected ErrCorrupt", err)
@@ -43,7 +43,7 @@ func TestOpenDiscardsRunOfAnotherIndex(t *testing.T) {
 func TestFilesChangedUnderOpenIndexAreRepaired(t *testing.T) {
 	t.Parallel()
 	const runName = "0000000000.run"
-	for name, damage := range map[string]func(directory, otherDirectory string) error{
+	for name, corruption := range map[string]func(directory, otherDirectory string) error{
 		"deleted run":       func(directory, _ string) error { return os.Remove(filepath.Join(directory, runName)) },
 		"deleted directory": func(directory, _ string) error { return os.RemoveAll(directory) },
 		"replaced run": func(directory, otherDirectory string) error {
@@ -60,24 +60,24 @@ func TestFilesChangedUnderOpenIndexAreRepaired(t *testing.T) {
 			directory, otherDirectory := t.TempDir(), t.TempDir()
 			index, log := buildSingleRunIndex(t, directory, 1)
 			buildSingleRunIndex(t, otherDirectory, 2)
-			assert.RequireNoError(t, damage(directory, otherDirectory))
+			assert.RequireNoError(t, corruption(directory, otherDirectory))
 			_ = log.searchAllPairs(t, index) // It fails the test on a wrong answer.
-			requireScrubFindsDamage(t, index)
+			requireScrubFindsCorruption(t, index)
 			assert.RequireNoError(t, errors.Join(index.Repair(t.Context(), log.scanPairs), index.Close()))
 			assert.RequireNoError(t, log.searchAllPairs(t, openTestIndex(t, directory)))
 		})
 	}
 }
 
-func TestOneScrubFindsEveryDamagedRun(t *testing.T) {
+func TestOneScrubFindsEveryCorruptRun(t *testing.T) {
 	t.Parallel()
 	index, log := buildTestIndex(t, t.TempDir())
 	runs := index.listRuns()
-	for _, damaged := range []*run{runs[0], runs[5]} {
-		assert.RequireValue(damaged.file.WriteAt([]byte("damage"), pageSize))
+	for _, corrupt := range []*run{runs[0], runs[5]} {
+		assert.RequireValue(corrupt.file.WriteAt([]byte("damage"), pageSize))
 	}
 	assert.RequireValue(runs[7].file.WriteAt([]byte("damage"), runs[7].getTrailerOffset()-pageSize))
-	requireScrubFindsDamage(t, index)
+	requireScrubFindsCorruption(t, index)
 	assert.RequireNoError(t, index.Repair(t.Context(), log.scanPairs))
 	assert.RequireNoError(t, index.Scrub(t.Context(), skipThrottling))
 }
@@ -94,7 +94,7 @@ func TestFlippedBitOfFilterInMemoryHidesNoPair(t *testing.T) {
 }
 
 // No search waits for Repair, which reads all entries that the run covers.
-func TestSearchReconstructsDamagedPages(t *testing.T) {
+func TestSearchReconstructsCorruptPages(t *testing.T) {
 	t.Parallel()
 	limits := Limits{MemtablePairs: 2*pagesPerBatch*pairsPerHome + 2000, UnpartitionedRunPairs: 1 << 20, FilterBytes: 1 << 30}
 	failures, log := make(chan error, 1), new(testLog)
@@ -103,16 +103,16 @@ func TestSearchReconstructsDamagedPages(t *testing.T) {
 	log.insertRandomPairs(t, index, rand.New(rand.NewPCG(21, 22)), limits.MemtablePairs)
 	flushIndex(t, index)
 	assert.RequireNoError(t, index.Scrub(t.Context(), skipThrottling))
-	damaged := index.listRuns()[0]
-	for _, pageNumber := range []uint64{3, 2*pagesPerBatch - parityPageCount, damaged.PageCount - parityPageCount} {
-		assert.RequireValue(damaged.file.WriteAt(make([]byte, paritySize), damaged.getPageOffset(pageNumber)))
+	corrupt := index.listRuns()[0]
+	for _, pageNumber := range []uint64{3, 2*pagesPerBatch - parityPageCount, corrupt.PageCount - parityPageCount} {
+		assert.RequireValue(corrupt.file.WriteAt(make([]byte, paritySize), corrupt.getPageOffset(pageNumber)))
 	}
 	assert.RequireNoError(t, log.searchAllPairs(t, index))
 	if len(failures) != 1 {
 		t.Fatal("the search did not report the damage")
 	}
 	assert.RequireNoError(t, errors.Join(index.Repair(t.Context(), log.scanPairs), log.searchAllPairs(t, index)))
-	if slices.Contains(index.listRuns(), damaged) {
+	if slices.Contains(index.listRuns(), corrupt) {
 		t.Error("the damaged run was not built again")
 	}
 }

@@ -24,9 +24,9 @@ func approveAt(created time.Time, operations ...Operation) *ApprovedProposal {
 	return assert.RequireValue(VerifyApprovals(cluster.Genesis, proposal.Bytes, collectApprovals(proposal, proposal.GetQuorum())))
 }
 
-func applyAt(t testing.TB, ledger *Ledger, now time.Time, operations ...Operation) {
+func applyAt(t testing.TB, state *State, now time.Time, operations ...Operation) {
 	t.Helper()
-	if err := ledger.Apply(uint64(now.UnixMilli()), approveAt(now, operations...)); err != nil {
+	if err := state.Apply(uint64(now.UnixMilli()), approveAt(now, operations...)); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -34,22 +34,22 @@ func applyAt(t testing.TB, ledger *Ledger, now time.Time, operations ...Operatio
 // setUp creates the keys a and b, and the submitter s, which may use a.
 var setUp = []Operation{CreateKeys([]string{"a", "b"}), AddSubmitter("s", derivePublicKey("s")), GrantKeys("s", []string{"a"})}
 
-func marshalLedger(ledger *Ledger) []byte {
+func marshalState(state *State) []byte {
 	var builder cryptobyte.Builder
-	ledger.MarshalSnapshot(&builder)
+	state.MarshalSnapshot(&builder)
 	return builder.BytesOrPanic()
 }
 
-func restoreLedger(ledger *Ledger) *Ledger {
-	input := cryptobyte.String(marshalLedger(ledger))
-	return assert.RequireValue(ParseLedger(cluster.Genesis, &input))
+func restoreState(state *State) *State {
+	input := cryptobyte.String(marshalState(state))
+	return assert.RequireValue(ParseState(cluster.Genesis, &input))
 }
 
 func TestRejectedProposalChangesNothing(t *testing.T) {
-	ledger := NewLedger(cluster.Genesis)
-	applyAt(t, ledger, startTime, setUp...)
-	applyAt(t, ledger, startTime, AddSubmitter("revoked", derivePublicKey("first")), RotateSubmitter("revoked", derivePublicKey("second")), RevokeSubmitter("revoked"))
-	before := marshalLedger(ledger)
+	state := NewState(cluster.Genesis)
+	applyAt(t, state, startTime, setUp...)
+	applyAt(t, state, startTime, AddSubmitter("revoked", derivePublicKey("first")), RotateSubmitter("revoked", derivePublicKey("second")), RevokeSubmitter("revoked"))
+	before := marshalState(state)
 	valid := []Operation{
 		CreateKeys([]string{"c"}), GrantKeys("s", []string{"b", "c"}), FreezeKeys([]string{"a"}),
 		AddSubmitter("t", derivePublicKey("t")), RotateSubmitter("s", derivePublicKey("new")), RevokeSubmitter("s"),
@@ -66,42 +66,42 @@ func TestRejectedProposalChangesNothing(t *testing.T) {
 		`was the key of submitter "revoke`: AddSubmitter("u", derivePublicKey("first")),
 		"belongs to a custody party":       AddSubmitter("u", cluster.Genesis.GetParty(2).ReplicaKey),
 	} {
-		assert.CheckErrorText(t, ledger.Apply(startTimeMS, approveAt(startTime, append(slices.Clone(valid), invalid)...)), expected)
-		if !bytes.Equal(marshalLedger(ledger), before) {
-			t.Fatalf("proposal with the error %q changed the ledger", expected)
+		assert.CheckErrorText(t, state.Apply(startTimeMS, approveAt(startTime, append(slices.Clone(valid), invalid)...)), expected)
+		if !bytes.Equal(marshalState(state), before) {
+			t.Fatalf("proposal with the error %q changed the governance state", expected)
 		}
 	}
-	applyAt(t, ledger, startTime, valid...)
+	applyAt(t, state, startTime, valid...)
 }
 
 func TestEarlierProposalCannotUndoLaterChange(t *testing.T) {
-	ledger := NewLedger(cluster.Genesis)
-	applyAt(t, ledger, startTime, append(slices.Clone(setUp), FreezeKeys([]string{"a"}))...)
+	state := NewState(cluster.Genesis)
+	applyAt(t, state, startTime, append(slices.Clone(setUp), FreezeKeys([]string{"a"}))...)
 	unfreeze := approveAt(startTime.Add(time.Second), UnfreezeKeys([]string{"a"}))
 	rotation := approveAt(startTime.Add(time.Second), RotateSubmitter("s", derivePublicKey("superseded")))
-	applyAt(t, ledger, startTime.Add(2*time.Second), FreezeKeys([]string{"a"}), RotateSubmitter("s", derivePublicKey("current")))
+	applyAt(t, state, startTime.Add(2*time.Second), FreezeKeys([]string{"a"}), RotateSubmitter("s", derivePublicKey("current")))
 
-	ledger = restoreLedger(ledger)
-	assert.CheckErrorText(t, ledger.Apply(startTimeMS+3000, unfreeze), "after the proposal was created")
-	assert.CheckErrorText(t, ledger.Apply(startTimeMS+3000, rotation), "after the proposal was created")
-	if !ledger.keys[0].isFrozen {
+	state = restoreState(state)
+	assert.CheckErrorText(t, state.Apply(startTimeMS+3000, unfreeze), "after the proposal was created")
+	assert.CheckErrorText(t, state.Apply(startTimeMS+3000, rotation), "after the proposal was created")
+	if !state.keys[0].isFrozen {
 		t.Fatal("earlier proposal lifted the freeze")
 	}
-	applyAt(t, ledger, startTime.Add(3*time.Second), UnfreezeKeys([]string{"a"}))
-	if ledger.keys[0].isFrozen {
+	applyAt(t, state, startTime.Add(3*time.Second), UnfreezeKeys([]string{"a"}))
+	if state.keys[0].isFrozen {
 		t.Fatal("later proposal did not lift the freeze")
 	}
 }
 
 func TestProposalAppliesOnceAndBeforeExpiry(t *testing.T) {
-	ledger := NewLedger(cluster.Genesis)
-	applyAt(t, ledger, startTime, setUp...)
+	state := NewState(cluster.Genesis)
+	applyAt(t, state, startTime, setUp...)
 	freeze := approveAt(startTime, FreezeKeys([]string{"a"}))
-	assert.CheckErrorText(t, ledger.Apply(freeze.ExpiryMS+1, freeze), "expired")
-	if err := ledger.Apply(freeze.ExpiryMS, freeze); err != nil {
+	assert.CheckErrorText(t, state.Apply(freeze.ExpiryMS+1, freeze), "expired")
+	if err := state.Apply(freeze.ExpiryMS, freeze); err != nil {
 		t.Fatal(err)
 	}
-	assert.CheckErrorText(t, restoreLedger(ledger).Apply(freeze.ExpiryMS, freeze), "applied before")
+	assert.CheckErrorText(t, restoreState(state).Apply(freeze.ExpiryMS, freeze), "applied before")
 }
 
 func marshalActivation(keyID string) []byte {

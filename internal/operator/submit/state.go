@@ -12,27 +12,27 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
-// ReadLedger returns the latest checkpoint of log, and the governance state that a
+// ReadGovernanceState returns the latest checkpoint of log, and the governance state that a
 // proposal would meet after it. proposalDigest is that proposal's, or zero for a new one.
-func ReadLedger(ctx context.Context, log *logclient.Client, proposalDigest protocol.Digest) (*governance.Ledger, receipt.Checkpoint, error) {
+func ReadGovernanceState(ctx context.Context, log *logclient.Client, proposalDigest protocol.Digest) (*governance.State, receipt.Checkpoint, error) {
 	target, err := audit.SelectTarget(ctx, log, nil)
 	if err != nil {
 		return nil, receipt.Checkpoint{}, err
 	}
 	checkpoint := target.Checkpoint.Checkpoint
-	ledger, err := log.FetchLedger(ctx, checkpoint, proposalDigest)
+	governanceState, err := log.FetchGovernanceState(ctx, checkpoint, proposalDigest)
 	if err != nil {
 		return nil, checkpoint, fmt.Errorf("read the proposals of the log: %w", err)
 	}
 	// An idle cluster has no block of this version after an upgrade, but its next block will be one.
-	if ledger.GetRulesVersion() < protocol.MinProposedBlockVersion {
-		err = ledger.StartRules(protocol.MinProposedBlockVersion)
+	if governanceState.GetRulesVersion() < protocol.MinProposedBlockVersion {
+		err = governanceState.StartRules(protocol.MinProposedBlockVersion)
 	}
-	return ledger, checkpoint, err
+	return governanceState, checkpoint, err
 }
 
-// FetchLedger is ReadLedger for a caller that has a membership, and no trust policy.
-func FetchLedger(ctx context.Context, known *protocol.Membership) (*governance.Ledger, error) {
+// FetchGovernanceState is ReadGovernanceState for a caller that has a membership, and no trust policy.
+func FetchGovernanceState(ctx context.Context, known *protocol.Membership) (*governance.State, error) {
 	latest, err := logclient.FetchLatestMembership(ctx, known, logclient.Options{})
 	if err != nil {
 		return nil, err
@@ -50,6 +50,6 @@ func FetchLedger(ctx context.Context, known *protocol.Membership) (*governance.L
 		return nil, err
 	}
 	defer log.Close()
-	ledger, _, err := ReadLedger(ctx, log, protocol.Digest{})
-	return ledger, err
+	governanceState, _, err := ReadGovernanceState(ctx, log, protocol.Digest{})
+	return governanceState, err
 }

@@ -13,15 +13,15 @@ import (
 	"github.com/purlane/custody/test/assert"
 )
 
-// savedDamagePeers checks that the store in directory has saved each fetched block's range as damaged.
-type savedDamagePeers struct {
+// savedCorruptionPeers checks that the store in directory has saved each fetched block's range as corrupt.
+type savedCorruptionPeers struct {
 	*testPeers
 	directory string
 }
 
-func (p savedDamagePeers) FetchRecords(ctx context.Context, requested RecordRange, verify func([][]byte) error) ([][]byte, error) {
+func (p savedCorruptionPeers) FetchRecords(ctx context.Context, requested RecordRange, verify func([][]byte) error) ([][]byte, error) {
 	records, err := p.testPeers.FetchRecords(ctx, requested, verify)
-	body, _ := durable.ReadDocument(getDamagedPath(p.directory), damagedFormat)
+	body, _ := durable.ReadDocument(getCorruptPath(p.directory), corruptFormat)
 	saved := slices.Collect(slices.Chunk(body, 9))
 	for i := range uint64(len(records)) {
 		expected := binary.BigEndian.AppendUint64([]byte{byte(blockRange)}, (requested.First-i)/blocksPerRange)
@@ -36,15 +36,15 @@ func (p savedDamagePeers) FetchRecords(ctx context.Context, requested RecordRang
 // A power loss can keep the slots of unsynced blocks, and the inventory reads only those.
 func TestRepairSavesEachRangeBeforeItWritesThere(t *testing.T) {
 	t.Parallel()
-	directory, peers := buildStoreWithForeignBlocks(t)
+	directory, peers := buildStoreWithMismatchedBlocks(t)
 	skipScrubPass(t, directory)
 	assert.RequireNoError(t, os.Remove(getSegmentPath(directory, chainDirectory, 0)))
-	store := openTestStoreWithPeers(t, directory, savedDamagePeers{peers, directory})
+	store := openTestStoreWithPeers(t, directory, savedCorruptionPeers{peers, directory})
 	waitForCompleteness(t, store, true)
 	waitForReplacedBlocks(t, store)
 }
 
-func TestDamageThatAnOfflineReadFindsIsRepaired(t *testing.T) {
+func TestCorruptionThatAnOfflineReadFindsIsRepaired(t *testing.T) {
 	t.Parallel()
 	chain, directory, peers := buildUnscrubbedStore(t)
 	flipBit(t, getSegmentPath(directory, chainDirectory, 0), durable.HeaderSize+12*segmentEnd)
@@ -53,7 +53,7 @@ func TestDamageThatAnOfflineReadFindsIsRepaired(t *testing.T) {
 	assert.CheckErrorText(t, err, "fails its checksum")
 	assert.RequireNoError(t, offline.Close())
 	store := openTestStoreWithPeers(t, directory, peers)
-	if count := store.repairer.damage.countRanges(); count != 1 {
+	if count := store.repairer.corruption.countRanges(); count != 1 {
 		t.Fatalf("%d ranges are damaged, expected 1", count)
 	}
 	peers.withholdsBlocks.Store(false)
@@ -61,7 +61,7 @@ func TestDamageThatAnOfflineReadFindsIsRepaired(t *testing.T) {
 	assert.RequireNoError(t, chain.compareStore(t, store, 12))
 }
 
-func TestOfflineCheckSavesDamageOfTheIndex(t *testing.T) {
+func TestOfflineCheckSavesCorruptionOfTheIndex(t *testing.T) {
 	t.Parallel()
 	directory := newTestChain(14, 30).buildStore(t, 30)
 	offline := openTestStore(t, directory)
@@ -71,7 +71,7 @@ func TestOfflineCheckSavesDamageOfTheIndex(t *testing.T) {
 	}
 	assert.CheckErrorText(t, offline.CheckFiles(t.Context()), ".run")
 	assert.RequireNoError(t, offline.Close())
-	if body, err := durable.ReadDocument(getDamagedPath(directory), damagedFormat); !bytes.HasPrefix(body, []byte{byte(indexRange)}) {
+	if body, err := durable.ReadDocument(getCorruptPath(directory), corruptFormat); !bytes.HasPrefix(body, []byte{byte(indexRange)}) {
 		t.Errorf("the saved ranges are %x with error %v, expected the index", body, err)
 	}
 }

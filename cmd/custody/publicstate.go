@@ -18,32 +18,32 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
-// publicLedger is the governance state under the latest checkpoint.
-type publicLedger struct {
-	*governance.Ledger
+// publicState is the governance state under the latest checkpoint.
+type publicState struct {
+	*governance.State
 	log        *logclient.Client
 	checkpoint receipt.Checkpoint
 }
 
-func fetchPublicLedger(ctx context.Context, policyPath string) (*publicLedger, error) {
-	return fetchLedgerForProposal(ctx, policyPath, protocol.Digest{})
+func fetchPublicState(ctx context.Context, policyPath string) (*publicState, error) {
+	return fetchStateForProposal(ctx, policyPath, protocol.Digest{})
 }
 
-// fetchLedgerForProposal returns a ledger that knows whether the proposal with digest was applied.
-func fetchLedgerForProposal(ctx context.Context, policyPath string, digest protocol.Digest) (*publicLedger, error) {
+// fetchStateForProposal returns a state that knows whether the proposal with digest was applied.
+func fetchStateForProposal(ctx context.Context, policyPath string, digest protocol.Digest) (*publicState, error) {
 	log, err := createLogClient(ctx, policyPath)
 	if err != nil {
 		return nil, err
 	}
-	ledger, checkpoint, err := submit.ReadLedger(ctx, log, digest)
+	state, checkpoint, err := submit.ReadGovernanceState(ctx, log, digest)
 	if err != nil {
 		return nil, err
 	}
-	return &publicLedger{ledger, log, checkpoint}, nil
+	return &publicState{state, log, checkpoint}, nil
 }
 
 // checkKeysExist returns an error that names the first few of keyIDs that the log lacks.
-func (l *publicLedger) checkKeysExist(ctx context.Context, keyIDs []string) error {
+func (l *publicState) checkKeysExist(ctx context.Context, keyIDs []string) error {
 	const maxNamedKeys = 20
 	absentIDs, err := l.log.FindAbsentKeys(ctx, l.checkpoint.Size, keyIDs)
 	switch {
@@ -59,22 +59,22 @@ func (l *publicLedger) checkKeysExist(ctx context.Context, keyIDs []string) erro
 // of a whole file are looked up together, since a file can have one for each row. checkApproval
 // is that of NewPayoutCheck.
 func addPayoutChecks(ctx context.Context, options *payoutfile.ReadOptions, policyPath, submitterID string, checkApproval func(*receipt.Payout, error) error) error {
-	ledger, err := fetchPublicLedger(ctx, policyPath)
+	state, err := fetchPublicState(ctx, policyPath)
 	if err != nil {
 		return err
 	}
-	keys, err := ledger.log.ListKeys(ctx, ledger.checkpoint)
+	keys, err := state.log.ListKeys(ctx, state.checkpoint)
 	if err != nil {
 		return err
 	}
 	for _, key := range keys {
-		if _, err := ledger.ActivateKey(key.KeyID, [32]byte(key.PublicKey), 0); err != nil {
+		if _, err := state.ActivateKey(key.KeyID, [32]byte(key.PublicKey), 0); err != nil {
 			return err
 		}
 	}
 	var derivedIDs []string
-	options.FindAbsentKeys = func() ([]string, error) { return ledger.log.FindAbsentKeys(ctx, ledger.checkpoint.Size, derivedIDs) }
-	options.CheckPayout, err = ledger.NewPayoutCheck(submitterID, func(keyID string) { derivedIDs = append(derivedIDs, strings.Clone(keyID)) }, checkApproval)
+	options.FindAbsentKeys = func() ([]string, error) { return state.log.FindAbsentKeys(ctx, state.checkpoint.Size, derivedIDs) }
+	options.CheckPayout, err = state.NewPayoutCheck(submitterID, func(keyID string) { derivedIDs = append(derivedIDs, strings.Clone(keyID)) }, checkApproval)
 	return err
 }
 
@@ -116,31 +116,31 @@ type previewFlags struct {
 	Policy string `help:"Check the names and the number of approvals against the public log of this trust policy." placeholder:"FILE"`
 }
 
-// fetchPreviewLedger returns nil without a policy.
-func (f *previewFlags) fetchPreviewLedger(ctx context.Context, proposal *governance.Proposal) (ledger *publicLedger, err error) {
+// fetchPreviewState returns nil without a policy.
+func (f *previewFlags) fetchPreviewState(ctx context.Context, proposal *governance.Proposal) (state *publicState, err error) {
 	if f.Policy != "" {
-		ledger, err = fetchLedgerForProposal(ctx, f.Policy, proposal.Digest)
+		state, err = fetchStateForProposal(ctx, f.Policy, proposal.Digest)
 	}
-	return ledger, err
+	return state, err
 }
 
 // previewProposal returns an error if the cluster would reject proposal now, and otherwise a
 // line for the operator. The log has no rejections, so it asks the replicas of membership for
 // one. membership is nil for a new proposal, which nobody can have submitted.
-func previewProposal(ctx context.Context, ledger *publicLedger, proposal *governance.Proposal, membership *protocol.Membership) (string, error) {
-	if ledger == nil {
+func previewProposal(ctx context.Context, state *publicState, proposal *governance.Proposal, membership *protocol.Membership) (string, error) {
+	if state == nil {
 		return "Not checked against the cluster, where one unknown name rejects the whole proposal. Pass --policy to check.", nil
 	}
-	quorum, err := ledger.PreviewProposal(uint64(time.Now().UnixMilli()), proposal)
+	quorum, err := state.PreviewProposal(uint64(time.Now().UnixMilli()), proposal)
 	if err == nil {
-		err = ledger.checkKeysExist(ctx, ledger.ListDerivedKeyIDs(proposal))
+		err = state.checkKeysExist(ctx, state.ListDerivedKeyIDs(proposal))
 	}
 	if err == nil && membership != nil {
 		queryCtx, cancel := context.WithTimeout(ctx, decisionQueryTimeout)
 		defer cancel()
 		err = submit.CheckUndecided(queryCtx, membership, proposal)
 	}
-	prefix := fmt.Sprintf("Checked against the log at %d entries", ledger.checkpoint.Size)
+	prefix := fmt.Sprintf("Checked against the log at %d entries", state.checkpoint.Size)
 	switch {
 	case ctx.Err() != nil:
 		return "", context.Cause(ctx)
@@ -161,7 +161,7 @@ func (f *previewFlags) bindCurrencyCheck(ctx context.Context) func(receipt.Curre
 		if f.Policy == "" {
 			return false, nil
 		}
-		ledger, err := fetchPublicLedger(ctx, f.Policy)
-		return err == nil && ledger.HasLimitIn(currency), err
+		state, err := fetchPublicState(ctx, f.Policy)
+		return err == nil && state.HasLimitIn(currency), err
 	}
 }

@@ -10,9 +10,9 @@ import (
 	"github.com/purlane/custody/internal/platform/wait"
 )
 
-// damageSet holds the ranges in which a read has failed since their last repair,
+// corruptionSet holds the ranges in which a read has failed since their last repair,
 // and schedules the repairs.
-type damageSet struct {
+type corruptionSet struct {
 	// signal follows each change that can alter the result of selectRange.
 	signal chan struct{}
 	// unsaved follows each addition and removal of a range.
@@ -27,25 +27,25 @@ type damageSet struct {
 	isRepairingBlocks bool
 }
 
-// childTimeout ends the wait of a range for its child, so that later damage is repaired even if nobody reads it.
+// childTimeout ends the wait of a range for its child, so that later corruption is repaired even if nobody reads it.
 const childTimeout = time.Hour
 
 type repairState struct {
 	isRunning bool
 	// needsChild is true while the repair lacks only the first block of the next blockRange.
-	// During an attempt it is true until resumeRepair, because the attempt may have passed the new damage.
+	// During an attempt it is true until resumeRepair, because the attempt may have passed the new corruption.
 	needsChild bool
 	// dueTime is zero before the first attempt.
 	dueTime time.Time
 	backoff wait.Backoff
 }
 
-func newDamageSet() *damageSet {
-	return &damageSet{signal: make(chan struct{}, 1), unsaved: make(chan struct{}, 1), ranges: map[dataRange]*repairState{}}
+func newCorruptionSet() *corruptionSet {
+	return &corruptionSet{signal: make(chan struct{}, 1), unsaved: make(chan struct{}, 1), ranges: map[dataRange]*repairState{}}
 }
 
 // addRange reports whether target is new to the set.
-func (d *damageSet) addRange(target dataRange) bool {
+func (d *corruptionSet) addRange(target dataRange) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.ranges[target] != nil {
@@ -57,13 +57,13 @@ func (d *damageSet) addRange(target dataRange) bool {
 	return true
 }
 
-func (d *damageSet) listRanges() []dataRange {
+func (d *corruptionSet) listRanges() []dataRange {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return slices.Collect(maps.Keys(d.ranges))
 }
 
-func (d *damageSet) countRanges() int {
+func (d *corruptionSet) countRanges() int {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return len(d.ranges)
@@ -71,7 +71,7 @@ func (d *damageSet) countRanges() int {
 
 // selectRange returns the idle range that is due first, unless maxRunningRepairs are running. It
 // selects one blockRange at a time, because a block that no peer holds can take a whole timeout.
-func (d *damageSet) selectRange() (selected dataRange, dueTime time.Time, found bool) {
+func (d *corruptionSet) selectRange() (selected dataRange, dueTime time.Time, found bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for target, state := range d.ranges {
@@ -87,7 +87,7 @@ func (d *damageSet) selectRange() (selected dataRange, dueTime time.Time, found 
 	return selected, dueTime, found && d.runningCount < maxRunningRepairs
 }
 
-func (d *damageSet) startRepair(target dataRange) {
+func (d *corruptionSet) startRepair(target dataRange) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	state := d.ranges[target]
@@ -97,7 +97,7 @@ func (d *damageSet) startRepair(target dataRange) {
 }
 
 // resumeRepair ends the wait of target for its child.
-func (d *damageSet) resumeRepair(target dataRange) {
+func (d *corruptionSet) resumeRepair(target dataRange) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if state := d.ranges[target]; state != nil {
@@ -107,11 +107,11 @@ func (d *damageSet) resumeRepair(target dataRange) {
 }
 
 // finishRepair removes target if err is nil, and otherwise schedules its next attempt.
-func (d *damageSet) finishRepair(target dataRange, err error) {
+func (d *corruptionSet) finishRepair(target dataRange, err error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if state := d.ranges[target]; err != nil {
-		state.isRunning, state.needsChild = false, state.needsChild && errors.Is(err, errDamagedChild)
+		state.isRunning, state.needsChild = false, state.needsChild && errors.Is(err, errCorruptChild)
 		state.dueTime = time.Now().Add(state.backoff.NextDelay())
 	} else {
 		delete(d.ranges, target)

@@ -24,19 +24,19 @@ func TestTwoPartiesCannotHideProposal(t *testing.T) {
 	falsified.HidesProposals = true
 	cluster.Serve(protocol.AllParties, honest)
 	cluster.Serve(protocol.NewPartySet(1, 2), falsified)
-	ledger, err := cluster.NewClient(logclient.Options{}).ReplayLedger(t.Context(), honest.Checkpoint)
-	if err != nil || ledger.GetSubmitter(logtest.SubmitterID) == nil {
-		t.Fatalf("the ledger lacks submitter %s; the error is %v", logtest.SubmitterID, err)
+	governanceState, err := cluster.NewClient(logclient.Options{}).ReplayGovernance(t.Context(), honest.Checkpoint)
+	if err != nil || governanceState.GetSubmitter(logtest.SubmitterID) == nil {
+		t.Fatalf("the governance state lacks submitter %s; the error is %v", logtest.SubmitterID, err)
 	}
 }
 
-func TestLedgerIsReadWhileAuditsUseUpTileBudget(t *testing.T) {
+func TestGovernanceStateIsReadWhileAuditsUseUpTileBudget(t *testing.T) {
 	cluster := logtest.NewCluster(t)
 	view := cluster.NewLog().Publish()
 	cluster.Serve(protocol.AllParties, logtest.RoutePrefix("/tile/", logtest.NewStatusHandler(http.StatusTooManyRequests), view))
-	ledger, err := cluster.NewClient(logclient.Options{RateLimitTimeout: time.Millisecond}).ReplayLedger(t.Context(), view.Checkpoint)
-	if err != nil || ledger.GetSubmitter(logtest.SubmitterID) == nil {
-		t.Fatalf("the ledger lacks submitter %s; the error is %v", logtest.SubmitterID, err)
+	governanceState, err := cluster.NewClient(logclient.Options{RateLimitTimeout: time.Millisecond}).ReplayGovernance(t.Context(), view.Checkpoint)
+	if err != nil || governanceState.GetSubmitter(logtest.SubmitterID) == nil {
+		t.Fatalf("the governance state lacks submitter %s; the error is %v", logtest.SubmitterID, err)
 	}
 }
 
@@ -50,7 +50,7 @@ func serveAndCount(cluster *logtest.Cluster, handler http.Handler) *atomic.Int64
 	return requestCount
 }
 
-func TestSignedLedgerEqualsTheReplayAndKnowsTheNamedProposal(t *testing.T) {
+func TestSignedGovernanceStateEqualsTheReplayAndKnowsTheNamedProposal(t *testing.T) {
 	cluster := logtest.NewCluster(t)
 	log := cluster.NewLog()
 	log.AddEntries(cluster.ListNamespaceEntries(5)...)
@@ -61,7 +61,7 @@ func TestSignedLedgerEqualsTheReplayAndKnowsTheNamedProposal(t *testing.T) {
 	hiding.HidesProposals = true
 	cluster.Serve(protocol.AllParties, view)
 	client := cluster.NewClient(logclient.Options{})
-	expected := assert.RequireValue(client.ReplayLedger(t.Context(), view.Checkpoint)).GetPermissions().Compress()
+	expected := assert.RequireValue(client.ReplayGovernance(t.Context(), view.Checkpoint)).GetPermissions().Compress()
 	replaceQuery := func(query string) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if request.URL.Query().Has("view") {
@@ -78,20 +78,20 @@ func TestSignedLedgerEqualsTheReplayAndKnowsTheNamedProposal(t *testing.T) {
 		"two parties lie":                     {view, protocol.NewPartySet(1, 2), false},
 		"the parties ignore the view":         {replaceQuery(""), 0, true},
 		"a proxy asks for another view":       {replaceQuery("view=state"), 0, true},
-		"a proxy asks about another proposal": {replaceQuery("view=ledger&proposal=" + protocol.Digest{1}.String()), 0, true},
+		"a proxy asks about another proposal": {replaceQuery("view=full&proposal=" + protocol.Digest{1}.String()), 0, true},
 	} {
 		requestCount := serveAndCount(cluster, test.handler)
 		cluster.Serve(test.lyingPair, hiding)
-		ledger := assert.RequireValue(client.FetchLedger(t.Context(), view.Checkpoint, digest))
-		if !bytes.Equal(ledger.GetPermissions().Compress(), expected) || !ledger.IsApplied(digest) || (requestCount.Load() > protocol.PartyCount) != test.needsReplay {
-			t.Errorf("%s: %d requests gave a ledger with the listing %v, in which IsApplied is %t", name, requestCount.Load(), ledger.BuildListing(), ledger.IsApplied(digest))
+		governanceState := assert.RequireValue(client.FetchGovernanceState(t.Context(), view.Checkpoint, digest))
+		if !bytes.Equal(governanceState.GetPermissions().Compress(), expected) || !governanceState.IsApplied(digest) || (requestCount.Load() > protocol.PartyCount) != test.needsReplay {
+			t.Errorf("%s: %d requests gave a governance state with the listing %v, in which IsApplied is %t", name, requestCount.Load(), governanceState.BuildListing(), governanceState.IsApplied(digest))
 		}
 	}
 	cluster.Serve(protocol.AllParties, view)
-	if assert.RequireValue(client.FetchLedger(t.Context(), view.Checkpoint, protocol.Digest{1})).IsApplied(protocol.Digest{1}) {
+	if assert.RequireValue(client.FetchGovernanceState(t.Context(), view.Checkpoint, protocol.Digest{1})).IsApplied(protocol.Digest{1}) {
 		t.Error("an unknown proposal is applied")
 	}
-	cluster.Serve(protocol.AllParties, replaceQuery("view=ledger&proposal="+digest.String()))
+	cluster.Serve(protocol.AllParties, replaceQuery("view=full&proposal="+digest.String()))
 	_, err := client.FetchSignedState(t.Context(), view.Size)
 	assert.CheckErrorText(t, err, "lacks the party's signature")
 }

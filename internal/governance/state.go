@@ -63,7 +63,7 @@ type keyStatus struct {
 	spendingRules
 }
 
-// permissions is the part of a Ledger that operations change.
+// permissions is the part of a State that operations change.
 type permissions struct {
 	keyIDs      []string    // by ordinal
 	keys        []keyStatus // by ordinal
@@ -83,9 +83,9 @@ type permissions struct {
 	dealtKeys []byte
 }
 
-// Ledger holds the keys, submitters and grants that result from the proposals
+// State holds the keys, submitters and grants that result from the proposals
 // so far. It is not safe for use during a call that changes it.
-type Ledger struct {
+type State struct {
 	membership *protocol.Membership
 	permissions
 	applied map[protocol.Digest]bool
@@ -98,9 +98,9 @@ type Ledger struct {
 	restoredSpending map[int][]pastSpending
 }
 
-// NewLedger returns the state of a cluster before its first proposal.
-func NewLedger(genesis *protocol.Membership) *Ledger {
-	return &Ledger{
+// NewState returns the state of a cluster before its first proposal.
+func NewState(genesis *protocol.Membership) *State {
+	return &State{
 		membership: genesis,
 		permissions: permissions{
 			keyOrdinals: map[string]int{},
@@ -116,63 +116,63 @@ func NewLedger(genesis *protocol.Membership) *Ledger {
 }
 
 // GetSubmitter returns the submitter with the given ID, or nil.
-func (l *Ledger) GetSubmitter(id string) *Submitter { return l.submitters[id] }
+func (s *State) GetSubmitter(id string) *Submitter { return s.submitters[id] }
 
 // FindKeyOwner returns the ID of the submitter whose key is or was publicKey.
-func (l *Ledger) FindKeyOwner(publicKey ed25519.PublicKey) (id string, found bool) {
+func (s *State) FindKeyOwner(publicKey ed25519.PublicKey) (id string, found bool) {
 	if len(publicKey) != ed25519.PublicKeySize {
 		return "", false
 	}
-	id, found = l.keyOwners[[ed25519.PublicKeySize]byte(publicKey)]
+	id, found = s.keyOwners[[ed25519.PublicKeySize]byte(publicKey)]
 	return id, found
 }
 
 // FindSubmitter returns the ID of the submitter, revoked or not, whose current
 // key is publicKey.
-func (l *Ledger) FindSubmitter(publicKey ed25519.PublicKey) (id string, found bool) {
-	id, found = l.FindKeyOwner(publicKey)
-	if !found || !l.submitters[id].PublicKey.Equal(publicKey) {
+func (s *State) FindSubmitter(publicKey ed25519.PublicKey) (id string, found bool) {
+	id, found = s.FindKeyOwner(publicKey)
+	if !found || !s.submitters[id].PublicKey.Equal(publicKey) {
 		return "", false
 	}
 	return id, true
 }
 
-// GetKeyTable returns the active keys. Its methods for any goroutine need no exclusion with the ledger's.
-func (l *Ledger) GetKeyTable() *keytable.Table { return l.table }
+// GetKeyTable returns the active keys. Its methods for any goroutine need no exclusion with the state's.
+func (s *State) GetKeyTable() *keytable.Table { return s.table }
 
 // FindActiveKey returns the number of an active key, or keytable.Absent.
-func (l *Ledger) FindActiveKey(keyID []byte) (number keytable.Number, found bool) {
-	return l.table.Find(keyID)
+func (s *State) FindActiveKey(keyID []byte) (number keytable.Number, found bool) {
+	return s.table.Find(keyID)
 }
 
 // HasKey reports whether a proposal created the key or namespace with name, or one in which name lies.
-func (l *Ledger) HasKey(name string) bool {
-	_, found := l.keyOrdinals[name]
-	return found || l.findParent(name) != nil
+func (s *State) HasKey(name string) bool {
+	_, found := s.keyOrdinals[name]
+	return found || s.findParent(name) != nil
 }
 
 // CountKeys returns the number of ordinals.
-func (l *Ledger) CountKeys() int { return len(l.keys) }
+func (s *State) CountKeys() int { return len(s.keys) }
 
 // CheckKeyCapacity returns an error if creating createdCount keys exceeds MaxKeys.
-func (l *Ledger) CheckKeyCapacity(createdCount int) error {
-	if keyCount := l.CountIndependentKeys() + createdCount; createdCount > 0 && keyCount > MaxKeys {
+func (s *State) CheckKeyCapacity(createdCount int) error {
+	if keyCount := s.CountIndependentKeys() + createdCount; createdCount > 0 && keyCount > MaxKeys {
 		return fmt.Errorf("cluster would have %d keys, but a signer holds at most %d", keyCount, MaxKeys)
 	}
 	return nil
 }
 
 // GetKeyID returns the ID of the key with the given ordinal.
-func (l *Ledger) GetKeyID(ordinal int) string { return l.keyIDs[ordinal] }
+func (s *State) GetKeyID(ordinal int) string { return s.keyIDs[ordinal] }
 
 // CheckAccess returns nil if submitter may use the key, frozen or not. number may be keytable.Absent.
-func (l *Ledger) CheckAccess(submitter *Submitter, number keytable.Number) error {
+func (s *State) CheckAccess(submitter *Submitter, number keytable.Number) error {
 	switch {
 	case submitter.Revoked:
 		return ErrRevoked
 	case number == keytable.Absent:
 		return ErrUnknownKey
-	case !l.isGranted(submitter, number):
+	case !s.isGranted(submitter, number):
 		return ErrNotGranted
 	}
 	return nil
@@ -181,12 +181,12 @@ func (l *Ledger) CheckAccess(submitter *Submitter, number keytable.Number) error
 // AuthorizeEntry returns nil if submitter may log a new request or cancellation, as
 // entryType says. The state machine and auditors both apply it.
 // A freeze does not stop a cancellation, which moves no money.
-func (l *Ledger) AuthorizeEntry(entryType byte, submitter *Submitter, number keytable.Number, requestID []byte) error {
-	err := l.CheckAccess(submitter, number)
+func (s *State) AuthorizeEntry(entryType byte, submitter *Submitter, number keytable.Number, requestID []byte) error {
+	err := s.CheckAccess(submitter, number)
 	switch {
 	case err != nil:
 		return err
-	case entryType == receipt.TypeRequest && l.IsFrozen(number):
+	case entryType == receipt.TypeRequest && s.IsFrozen(number):
 		return ErrFrozen
 	case !bytes.HasPrefix(requestID, []byte(submitter.prefix)):
 		return ErrPrefix
@@ -195,53 +195,53 @@ func (l *Ledger) AuthorizeEntry(entryType byte, submitter *Submitter, number key
 }
 
 // ActivateKey records that generation of a pending key has ended, in the entry at activationIndex.
-func (l *Ledger) ActivateKey(keyID string, publicKey [32]byte, activationIndex uint64) (keytable.Number, error) {
-	ordinal, found := l.keyOrdinals[keyID]
-	if !found || l.FindNamespace([]byte(keyID)) != nil {
+func (s *State) ActivateKey(keyID string, publicKey [32]byte, activationIndex uint64) (keytable.Number, error) {
+	ordinal, found := s.keyOrdinals[keyID]
+	if !found || s.FindNamespace([]byte(keyID)) != nil {
 		return keytable.Absent, fmt.Errorf("no proposal created key %q", keyID)
 	}
-	if _, isActive := l.table.Find([]byte(keyID)); isActive {
+	if _, isActive := s.table.Find([]byte(keyID)); isActive {
 		return keytable.Absent, fmt.Errorf("key %q is already active", keyID)
 	}
-	number := l.table.Add(keytable.Key{ID: []byte(keyID), PublicKey: publicKey, ActivationIndex: activationIndex, Ordinal: uint32(ordinal)})
-	addPastSpending(l.table, number, l.restoredSpending[ordinal])
-	delete(l.restoredSpending, ordinal)
+	number := s.table.Add(keytable.Key{ID: []byte(keyID), PublicKey: publicKey, ActivationIndex: activationIndex, Ordinal: uint32(ordinal)})
+	addPastSpending(s.table, number, s.restoredSpending[ordinal])
+	delete(s.restoredSpending, ordinal)
 	return number, nil
 }
 
 // Apply performs all operations of the proposal, in order, at the agreed time
-// timestampMS. If it returns an error, the ledger is unchanged.
-func (l *Ledger) Apply(timestampMS uint64, proposal *ApprovedProposal) error {
-	if err := l.CheckSelfRevocation(proposal); err != nil {
+// timestampMS. If it returns an error, the state is unchanged.
+func (s *State) Apply(timestampMS uint64, proposal *ApprovedProposal) error {
+	if err := s.CheckSelfRevocation(proposal); err != nil {
 		return err
 	}
-	draft, err := l.runTransaction(timestampMS, proposal.Proposal)
+	draft, err := s.runTransaction(timestampMS, proposal.Proposal)
 	if err != nil {
 		return err
 	}
 	if draft.widenedSubject != "" && !proposal.CanWiden() {
 		return fmt.Errorf("%w, because it widens %s", ErrNeedsQuorum, draft.widenedSubject)
 	}
-	l.permissions = draft.permissions
-	l.clearSpending(proposal.Operations)
-	l.applied[proposal.Digest] = true
+	s.permissions = draft.permissions
+	s.clearSpending(proposal.Operations)
+	s.applied[proposal.Digest] = true
 	return nil
 }
 
 // PreviewProposal returns the number of approvals with which Apply would succeed
 // at timestampMS, or why it would fail with any. It changes nothing.
-func (l *Ledger) PreviewProposal(timestampMS uint64, proposal *Proposal) (quorum int, err error) {
-	if err := proposal.CheckCluster(l.membership); err != nil {
+func (s *State) PreviewProposal(timestampMS uint64, proposal *Proposal) (quorum int, err error) {
+	if err := proposal.CheckCluster(s.membership); err != nil {
 		return 0, err
 	}
 	if proposal.ActivatedVersion != 0 {
-		return protocol.Quorum, cmp.Or(l.CheckInactive(proposal), proposal.CheckActivation(timestampMS))
+		return protocol.Quorum, cmp.Or(s.CheckInactive(proposal), proposal.CheckActivation(timestampMS))
 	}
-	draft, err := l.runTransaction(timestampMS, proposal)
+	draft, err := s.runTransaction(timestampMS, proposal)
 	if err != nil {
 		return 0, err
 	}
-	if err := l.CheckKeyCapacity(draft.CountIndependentKeys() - l.CountIndependentKeys()); err != nil {
+	if err := s.CheckKeyCapacity(draft.CountIndependentKeys() - s.CountIndependentKeys()); err != nil {
 		return 0, err
 	}
 	if draft.widenedSubject != "" {
@@ -250,19 +250,19 @@ func (l *Ledger) PreviewProposal(timestampMS uint64, proposal *Proposal) (quorum
 	return proposal.GetQuorum(), nil
 }
 
-func (l *Ledger) runTransaction(timestampMS uint64, proposal *Proposal) (*transaction, error) {
-	if l.applied[proposal.Digest] {
+func (s *State) runTransaction(timestampMS uint64, proposal *Proposal) (*transaction, error) {
+	if s.applied[proposal.Digest] {
 		return nil, fmt.Errorf("proposal %s was applied before", proposal.Digest)
 	}
 	if err := proposal.CheckExpiry(timestampMS); err != nil {
 		return nil, err
 	}
-	if err := l.CheckKinds(proposal); err != nil {
+	if err := s.CheckKinds(proposal); err != nil {
 		return nil, err
 	}
 	draft := &transaction{
-		permissions: l.clonePermissions(), original: &l.permissions, membership: l.membership,
-		rulesVersion: l.rulesVersion, createdMS: proposal.CreatedMS, timestampMS: timestampMS,
+		permissions: s.clonePermissions(), original: &s.permissions, membership: s.membership,
+		rulesVersion: s.rulesVersion, createdMS: proposal.CreatedMS, timestampMS: timestampMS,
 	}
 	for i := range proposal.Operations {
 		operation := &proposal.Operations[i]
@@ -271,8 +271,8 @@ func (l *Ledger) runTransaction(timestampMS uint64, proposal *Proposal) (*transa
 		}
 	}
 	// A proposal that only restricts is never stale, so it can be written offline.
-	if l.rulesVersion >= protocol.BlockVersion4 && (proposal.GetQuorum() >= protocol.Quorum || draft.widenedSubject != "") {
-		return draft, l.checkPrecondition(proposal)
+	if s.rulesVersion >= protocol.BlockVersion4 && (proposal.GetQuorum() >= protocol.Quorum || draft.widenedSubject != "") {
+		return draft, s.checkPrecondition(proposal)
 	}
 	return draft, nil
 }

@@ -8,11 +8,11 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
-// ReplayLedger returns the submitters, grants, freezes, limits and voids under checkpoint,
+// ReplayGovernance returns the submitters, grants, freezes, limits and voids under checkpoint,
 // without downloading the log. It verifies the inclusion and the approvals of every
 // proposal. That none is missing is what at least three parties have signed, of
-// which one is honest. All keys of the ledger are pending, and it knows no spending.
-func (c *Client) ReplayLedger(ctx context.Context, checkpoint receipt.Checkpoint) (*governance.Ledger, error) {
+// which one is honest. All keys of the governance state are pending, and it knows no spending.
+func (c *Client) ReplayGovernance(ctx context.Context, checkpoint receipt.Checkpoint) (*governance.State, error) {
 	var checker governance.Checker
 	err := c.VisitGovernanceEntries(ctx, checkpoint, func(index uint64, entry []byte) error {
 		if err := checker.CheckEntry(entry); err != nil {
@@ -26,11 +26,11 @@ func (c *Client) ReplayLedger(ctx context.Context, checkpoint receipt.Checkpoint
 	if err := checker.CheckComplete(); err != nil {
 		return nil, markInvalid(fmt.Errorf("the list of proposals ends with %w", err))
 	}
-	return checker.GetLedger(), nil
+	return checker.GetGovernanceState(), nil
 }
 
 // VisitGovernanceEntries calls visit, in log order, with the entries under checkpoint that
-// ReplayLedger applies. It verifies their inclusion, and not their approvals.
+// ReplayGovernance applies. It verifies their inclusion, and not their approvals.
 func (c *Client) VisitGovernanceEntries(ctx context.Context, checkpoint receipt.Checkpoint, visit func(index uint64, entry []byte) error) error {
 	indexes, err := c.fetchAgreedProposalList(ctx, checkpoint.Size)
 	if err != nil {
