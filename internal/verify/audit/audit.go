@@ -124,7 +124,7 @@ func RunWithClient(ctx context.Context, client *logclient.Client, options Option
 			return nil, fmt.Errorf("read the proposals and keys below size %d: %w", trusted.Size, err)
 		}
 	}
-	if summary, err = scan.scanLog(ctx, target.Checkpoint.Checkpoint, tree.FetchBundle); err != nil {
+	if summary, err = scan.scanLog(ctx, target.Checkpoint.Checkpoint, tree.FetchBundleAndCheckTile); err != nil {
 		return nil, err
 	}
 	summary.Warnings = append(summary.Warnings, target.Warnings...)

@@ -342,3 +342,17 @@ func TestEpochOfLogMustBeProven(t *testing.T) {
 	cluster.Serve(protocol.AllParties, logtest.RoutePrefix("/epochs/1", logtest.NewProofHandler(proof), view))
 	assert.RequireValue(runAudit(t, cluster, ""))
 }
+
+// Other clients of tlog-tiles build their inclusion proofs from these tiles.
+func TestAlteredTilesOfLeafHashesAreReported(t *testing.T) {
+	cluster := logtest.NewCluster(t)
+	view := cluster.NewLog().ExtendTo(20_000, "a").Publish()
+	// The partial tile is intact, so only a download of the full ones shows the fault.
+	altering := logtest.RoutePrefix("/tile/0/078.p/", view, logtest.RewriteBodies(view, "/tile/0/", logtest.FlipLastBit))
+	cluster.Serve(protocol.AllParties, altering)
+	checkFailure(t, cluster, "", "of level 0 does not match its parent tile")
+	cluster.Serve(protocol.NewPartySet(1), view)
+	if warnings := strings.Join(checkSound(t, cluster, "", view).Warnings, "\n"); !strings.Contains(warnings, "served data that does not match") || strings.Contains(warnings, "party-1 served") {
+		t.Errorf("got warnings %q, expected them to name altering parties and not party-1", warnings)
+	}
+}

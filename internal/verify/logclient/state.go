@@ -48,6 +48,9 @@ func (c *Client) FetchSignedState(ctx context.Context, size uint64) (*governance
 // FetchGovernanceState returns the submitters, grants, freezes, limits and voids under checkpoint, and possibly later ones.
 // All keys of the governance state are pending, and it knows no spending. Of the applied proposals it need only know that
 // with proposalDigest, which may be zero. Its cost, its trust and its fallback are those of FetchPublicState.
+//
+// It also replays the proposals if it cannot use the signed state: a proxy has asked about another proposal, or newer
+// parties have another encoding. The replay trusts no more than the state does, and reports unknown rules as such.
 func (c *Client) FetchGovernanceState(ctx context.Context, checkpoint receipt.Checkpoint, proposalDigest protocol.Digest) (*governance.State, error) {
 	var state governance.FullState
 	agreed, err := c.fetchAgreedState(ctx, checkpoint.Size, governance.FullStateView, "&proposal="+proposalDigest.String())

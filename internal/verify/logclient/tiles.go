@@ -118,6 +118,21 @@ func (t *Tree) FetchBundle(ctx context.Context, bundleIndex uint64) ([][]byte, e
 	})
 }
 
+// FetchBundleAndCheckTile is FetchBundle, and also verifies the served tile of the bundle's leaf hashes.
+// Only other clients of tlog-tiles need that tile. OpenTree has verified the partial one.
+func (t *Tree) FetchBundleAndCheckTile(ctx context.Context, bundleIndex uint64) ([][]byte, error) {
+	if bundleIndex < t.size/TileWidth {
+		expected, err := t.getBundleRoot(ctx, bundleIndex)
+		if err != nil {
+			return nil, err
+		}
+		if _, err := t.fetchFullTile(ctx, tileID{0, bundleIndex}, expected); err != nil {
+			return nil, err
+		}
+	}
+	return t.FetchBundle(ctx, bundleIndex)
+}
+
 // getBundleRoot returns the verified hash of the subtree over the entries of a bundle.
 func (t *Tree) getBundleRoot(ctx context.Context, bundleIndex uint64) ([32]byte, error) {
 	if bundleIndex == t.size/TileWidth {
@@ -168,17 +183,22 @@ func (t *Tree) getTile(ctx context.Context, id tileID) ([][32]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	tile, err := fetchFromAny(ctx, t.client, t.sources, func(ctx context.Context, source *party) ([][32]byte, error) {
+	tile, err := t.fetchFullTile(ctx, id, expected)
+	if err == nil {
+		t.upperTiles.Add(id, tile)
+	}
+	return tile, err
+}
+
+// fetchFullTile returns the tile id, verified against the hash that its parent tile holds for it.
+func (t *Tree) fetchFullTile(ctx context.Context, id tileID, expected [32]byte) ([][32]byte, error) {
+	return fetchFromAny(ctx, t.client, t.sources, func(ctx context.Context, source *party) ([][32]byte, error) {
 		tile, err := t.client.fetchTile(ctx, source, id, TileWidth)
 		if err == nil && receipt.HashTree(tile) != expected {
 			err = fmt.Errorf("%w: tile %d of level %d does not match its parent tile", ErrInvalid, id.index, id.level)
 		}
 		return tile, err
 	})
-	if err == nil {
-		t.upperTiles.Add(id, tile)
-	}
-	return tile, err
 }
 
 // getTileRoot returns the hash that the parent tile holds for the full tile id.
