@@ -50,9 +50,9 @@ A party that omits a new key now gets the alert for an omitted entry. Before, on
 ## Scans
 
 A scan downloaded each bundle's tile of leaf hashes, although it hashes the same entries itself. It now compares the bundle's root with the tile of level 1. That halves the requests and saves 32 of about 120 bytes for each entry.
-Scans run at the parties' bandwidth for tiles before and after. **The cost:** an audit no longer notices a party whose full tiles of level 0 are wrong.
+Scans run at the parties' bandwidth for tiles before and after. An audit then missed wrong tiles of level 0, so it [downloads them again](bugs/audit-skips-leaf-tiles.md), and the table's gain for `audit` is gone.
 
 ## `reconcile`
 
-A scan proves that no payout is missing, even if every party colludes. Heads rest on three parties, and no chain has the cancellations. So chains are the option `--follow-chains`, and the scan stays the default.
+A scan proves that no payout is missing, even if every party colludes. Heads rest on three parties, [which sign them](bugs/unsigned-heads-hide-payouts.md), and no chain has the cancellations. So chains are the option `--follow-chains`, and the scan stays the default.
 A comparison does not resume after an interruption. Its range is one day or a range of indexes, and 40 million entries would take 200 s at the measured rate.

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // PublicState is what readers would otherwise compute from every proposal. Its size depends on
@@ -46,17 +47,27 @@ func (p Permissions) BuildState() *PublicState {
 	return &PublicState{p.state.GetRulesVersion(), p.state.BuildListing(), p.state.ListSecrets()}
 }
 
-// A StateView is the value of the parameter view in GET /proposals/<size>. It names the type of a Statement's State.
+// A StateView names the question that a Statement answers, and so the type of its State.
 type StateView string
 
-// The views whose answer is a Statement.
+// These are values of the parameter view in GET /proposals/<size>.
 const (
 	PublicStateView StateView = "state"
 	FullStateView   StateView = "full"
 )
 
-// Statement is one party's PublicState or FullState. It results from all entries below some size, and may result
-// from later ones too.
+// FormatHeadsView returns the view of GET /heads for keyIDs, which are valid.
+func FormatHeadsView(keyIDs []string) StateView {
+	return StateView("heads " + strings.Join(keyIDs, ","))
+}
+
+// FormatDerivedHeadsView returns the view of one page of GET /derived-heads. prefix is valid.
+func FormatDerivedHeadsView(prefix string, firstIndex uint64, offset int) StateView {
+	return StateView(fmt.Sprintf("derived-heads %s %d %d", prefix, firstIndex, offset))
+}
+
+// Statement is one party's PublicState, FullState or heads of keys. It results from all entries below
+// some size. Unless it has heads, it may result from later ones too.
 type Statement struct {
 	State json.RawMessage `json:"state"`
 	// Signature is made with the party's cosigner key.

@@ -14,7 +14,7 @@ const (
 	KeysPerHeadPage = 10_000
 )
 
-// HeadPage is the JSON of GET /derived-heads.
+// HeadPage is the signed state in a response to GET /derived-heads.
 type HeadPage struct {
 	// KeyCount is the number of keys that the page covers, with or without a head.
 	KeyCount int       `json:"key_count"`

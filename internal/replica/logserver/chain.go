@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/tlog/multiproof"
 	"github.com/purlane/custody/receipt"
@@ -56,7 +57,7 @@ type indexList struct {
 	Indexes []uint64 `json:"indexes"`
 }
 
-// serveKeyHeads answers /heads/<size>?keys=a,b. An inactive key has head 0.
+// serveKeyHeads answers /heads/<size>?keys=a,b. An inactive key has head 0. With the parameter signed, the list is in a statement.
 func (v *view) serveKeyHeads(request *http.Request, argument string) (response, error) {
 	size, err := parseNumber("size", argument)
 	if err != nil {
@@ -79,6 +80,9 @@ func (v *view) serveKeyHeads(request *http.Request, argument string) (response, 
 				return response{}, err
 			}
 		}
+	}
+	if request.URL.Query().Has("signed") {
+		return v.encodeStatement(size, governance.FormatHeadsView(keyIDs), indexList{heads})
 	}
 	return newJSONResponse(indexList{heads})
 }

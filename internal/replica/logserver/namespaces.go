@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -81,7 +82,7 @@ func (v *view) serveDerivedHeads(request *http.Request, argument string) (respon
 			}
 		}
 	}
-	return newJSONResponse(page)
+	return v.encodeStatement(size, governance.FormatDerivedHeadsView(prefix, firstIndex, offset), page)
 }
 
 // serveDerivedKeys answers /derived-keys/<size>/<prefix>?offset=. It omits the public keys, which a reader derives.

@@ -87,8 +87,16 @@ func (v *view) serveFullState(size uint64, proposalText string) (response, error
 	}
 	// It is read after the permissions, so those never include a proposal that is stated not to be applied.
 	state.IsApplied = v.source.IsProposalApplied(protocol.Digest(proposal))
-	encoded, _ := json.Marshal(state) // Its field types always encode.
-	return v.buildStatement(size, governance.FullStateView, encoded)
+	return v.encodeStatement(size, governance.FullStateView, state)
+}
+
+// encodeStatement is buildStatement for the JSON encoding of state.
+func (v *view) encodeStatement(size uint64, stateView governance.StateView, state any) (response, error) {
+	encoded, err := json.Marshal(state)
+	if err != nil {
+		return response{}, err
+	}
+	return v.buildStatement(size, stateView, encoded)
 }
 
 func checkStateSize(encoded []byte) error {

@@ -1,6 +1,7 @@
 package logclient
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,6 +13,7 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
+	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/tlog/multiproof"
@@ -38,11 +40,25 @@ func (c *Client) FetchHeads(ctx context.Context, size uint64, keyIDs []string) [
 		for attempt := 1; errors.Is(err, ErrNotFound) && attempt < headsAttemptCount && backoff.Sleep(ctx) == nil; attempt++ {
 			heads, err = c.fetchIndexes(ctx, source, path)
 		}
-		if err == nil && len(heads) != len(keyIDs) {
-			err = fmt.Errorf("%w: %d heads for %d keys", ErrInvalid, len(heads), len(keyIDs))
-		}
-		return heads, err
+		return heads, cmp.Or(err, checkHeadCount(heads, keyIDs))
 	})
+}
+
+// fetchSignedHeads is FetchHeads with each party's signature, so that no proxy can lower a head.
+// Parties of the fourth version cannot sign heads.
+func (c *Client) fetchSignedHeads(ctx context.Context, size uint64, keyIDs []string) []Answer[[]uint64] {
+	path := fmt.Sprintf("/heads/%d?keys=%s&signed", size, strings.Join(keyIDs, ","))
+	return fetchFromAll(ctx, c, func(ctx context.Context, source *party) ([]uint64, error) {
+		heads, err := fetchStatement[indexList](ctx, c, source, path, size, governance.FormatHeadsView(keyIDs))
+		return heads.Indexes, cmp.Or(err, checkHeadCount(heads.Indexes, keyIDs))
+	})
+}
+
+func checkHeadCount(heads []uint64, keyIDs []string) error {
+	if len(heads) != len(keyIDs) {
+		return fmt.Errorf("%w: %d heads for %d keys", ErrInvalid, len(heads), len(keyIDs))
+	}
+	return nil
 }
 
 // FindAgreedHead returns the highest head that three parties report, one of which
@@ -67,12 +83,14 @@ func FindAgreedHead(answers []Answer[[]uint64], position int) (headIndex uint64,
 	return headIndex, omitters, found
 }
 
+type indexList struct{ Indexes []uint64 }
+
 func (c *Client) fetchIndexes(ctx context.Context, source *party, path string) ([]uint64, error) {
 	body, err := c.fetchPath(ctx, source, path, maxProofResponseSize)
 	if err != nil {
 		return nil, err
 	}
-	var response struct{ Indexes []uint64 }
+	var response indexList
 	err = json.Unmarshal(body, &response)
 	return response.Indexes, markInvalid(err)
 }

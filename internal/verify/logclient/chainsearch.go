@@ -31,7 +31,7 @@ const MaxConcurrentWalks = 24
 var errScanIsCheaper = errors.New("the chains cost more than a scan")
 
 // A ChainSearch reads the requests of some keys along their chains. That none is missing is what three parties
-// say, of which one is honest. A scan needs no agreement of parties, so it makes up for any error of a search.
+// have signed, of which one is honest. A scan needs no agreement of parties, so it makes up for any error of a search.
 type ChainSearch struct {
 	Checkpoint receipt.Checkpoint
 	// Names holds key IDs and namespaces, as PREFIX*.
@@ -118,7 +118,7 @@ func (c *Client) findHeads(ctx context.Context, search *ChainSearch) error {
 		}
 	}
 	for part := range slices.Chunk(keyIDs, protocol.MaxHeadsPerRequest) {
-		answers := c.FetchHeads(ctx, size, part)
+		answers := c.fetchSignedHeads(ctx, size, part)
 		for position, keyID := range part {
 			headIndex, omitters, isAgreed := FindAgreedHead(answers, position)
 			if search.Omitters |= omitters; !isAgreed {

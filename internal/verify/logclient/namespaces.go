@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/purlane/custody/internal/crypto/derive"
+	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 )
@@ -104,7 +105,7 @@ func visitPages[Page any](ctx context.Context, fetchPage func(ctx context.Contex
 	}
 }
 
-// agreedHeads is a page that at least three parties give, of which one is honest.
+// agreedHeads is a page that at least three parties have signed, of which one is honest.
 type agreedHeads struct {
 	protocol.HeadPage
 	// omitters have given a page that lacks one of the heads, or has an earlier one.
@@ -115,15 +116,16 @@ type agreedHeads struct {
 // request below size of each key for which that is at firstIndex or later.
 func (c *Client) visitDerivedHeads(ctx context.Context, size uint64, prefix string, firstIndex uint64, visit func(*agreedHeads) error) error {
 	return visitPages(ctx, func(ctx context.Context, pageNumber int) (*agreedHeads, error) {
-		return c.fetchAgreedHeads(ctx, fmt.Sprintf("/derived-heads/%d/%s?from=%d&offset=%d", size, escapeID(prefix), firstIndex, pageNumber*protocol.KeysPerHeadPage))
+		return c.fetchAgreedHeads(ctx, size, prefix, firstIndex, pageNumber*protocol.KeysPerHeadPage)
 	}, func(page *agreedHeads) (hasNext bool, err error) {
 		return page.KeyCount >= protocol.KeysPerHeadPage, visit(page)
 	})
 }
 
-func (c *Client) fetchAgreedHeads(ctx context.Context, path string) (*agreedHeads, error) {
+func (c *Client) fetchAgreedHeads(ctx context.Context, size uint64, prefix string, firstIndex uint64, offset int) (*agreedHeads, error) {
+	path := fmt.Sprintf("/derived-heads/%d/%s?from=%d&offset=%d", size, escapeID(prefix), firstIndex, offset)
 	answers := fetchFromAll(ctx, c, func(ctx context.Context, source *party) ([]protocol.HeadPage, error) {
-		page, err := fetchWhenPublished[protocol.HeadPage](ctx, c, source, path)
+		page, err := fetchStatement[protocol.HeadPage](ctx, c, source, path, size, governance.FormatDerivedHeadsView(prefix, firstIndex, offset))
 		return []protocol.HeadPage{page}, err
 	})
 	selected, err := selectList(c.policy, "head", answers, func(a, b protocol.HeadPage) bool { return a.KeyCount == b.KeyCount && slices.Equal(a.Heads, b.Heads) })

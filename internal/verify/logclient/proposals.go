@@ -10,7 +10,6 @@ import (
 
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/platform/wait"
-	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/tlog/cosign"
 	"github.com/purlane/custody/receipt"
 )
@@ -88,7 +87,7 @@ func isEqual[Value comparable](a, b Value) bool { return a == b }
 
 // fetchWhenPublished waits for source to publish the size in path, which under load is a moment
 // after the first party has.
-func fetchWhenPublished[Statement cosign.ProposalList | cosign.Absence | governance.Summary | governance.Statement | keyPage | protocol.HeadPage](ctx context.Context, c *Client, source *party, path string) (statement Statement, err error) {
+func fetchWhenPublished[Statement cosign.ProposalList | cosign.Absence | governance.Summary | governance.Statement | keyPage](ctx context.Context, c *Client, source *party, path string) (statement Statement, err error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	for {

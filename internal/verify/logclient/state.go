@@ -65,15 +65,25 @@ func (c *Client) FetchGovernanceState(ctx context.Context, checkpoint receipt.Ch
 // fetchAgreedState returns the State that three parties have signed. parameters continues the query.
 func (c *Client) fetchAgreedState(ctx context.Context, size uint64, view governance.StateView, parameters string) (json.RawMessage, error) {
 	answers := fetchFromAll(ctx, c, func(ctx context.Context, source *party) ([]json.RawMessage, error) {
-		statement, err := fetchWhenPublished[governance.Statement](ctx, c, source, fmt.Sprintf("/proposals/%d?view=%s%s", size, view, parameters))
-		if err == nil && !statement.IsSignedBy(c.policy.Witnesses[source.witness].Key.PublicKey, c.policy.Log.Name, size, view) {
-			err = fmt.Errorf("%w: the state of size %d lacks the party's signature", ErrInvalid, size)
-		}
-		return []json.RawMessage{statement.State}, err
+		state, err := fetchStatement[json.RawMessage](ctx, c, source, fmt.Sprintf("/proposals/%d?view=%s%s", size, view, parameters), size, view)
+		return []json.RawMessage{state}, err
 	})
 	agreed, err := selectList(c.policy, "state", answers, slices.Equal)
 	if err != nil {
 		return nil, err
 	}
 	return agreed[0], nil
+}
+
+// fetchStatement returns the State at path, if source has signed it for size and view.
+func fetchStatement[State json.RawMessage | indexList | protocol.HeadPage](ctx context.Context, c *Client, source *party, path string, size uint64, view governance.StateView) (state State, err error) {
+	statement, err := fetchWhenPublished[governance.Statement](ctx, c, source, path)
+	if err != nil {
+		return state, err
+	}
+	if !statement.IsSignedBy(c.policy.Witnesses[source.witness].Key.PublicKey, c.policy.Log.Name, size, view) {
+		return state, fmt.Errorf("%w: the state of size %d lacks the party's signature", ErrInvalid, size)
+	}
+	err = json.Unmarshal(statement.State, &state)
+	return state, markInvalid(err)
 }

@@ -306,10 +306,29 @@ func TestChainsGiveTheReportOfTheScanWithoutReadingOtherEntries(t *testing.T) {
 		options.FollowsChains = true
 		withoutBundles := logtest.RoutePrefix("/tile/entries/", http.NotFoundHandler(), f.view)
 		withoutHeads := logtest.RoutePrefix("/heads/", logtest.NewStatusHandler(http.StatusServiceUnavailable), f.view)
+		// A proxy has no party's key, so it can only change the question or the answer.
+		replaceInQuery := func(pairs ...string) [2]http.Handler {
+			proxy := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				request.URL.RawQuery = strings.NewReplacer(pairs...).Replace(request.URL.RawQuery)
+				f.view.ServeHTTP(writer, request)
+			})
+			return [2]http.Handler{proxy, proxy}
+		}
+		replaceHead := func(pathPrefix string, position int) [2]http.Handler {
+			proxy := logtest.RewriteBodies(f.view, pathPrefix, func(body []byte) []byte {
+				return []byte(strings.ReplaceAll(string(body), fmt.Sprint(indexes[position]), fmt.Sprint(indexes[position-6])))
+			})
+			return [2]http.Handler{proxy, proxy}
+		}
 		for name, handlers := range map[string][2]http.Handler{
-			"honest parties":             {withoutBundles, withoutBundles},
-			"two parties omit an entry":  {withoutBundles, logtest.RoutePrefix("/tile/entries/", http.NotFoundHandler(), hiding)},
-			"too few parties have heads": {withoutHeads, f.view},
+			"a proxy lowers the head of a key":  replaceHead("/heads/", 10),
+			"a proxy lowers a derived head":     replaceHead("/derived-heads/", 9),
+			"a proxy asks about another key":    replaceInQuery("key-1", "key-9"),
+			"a proxy asks for another page":     replaceInQuery("offset=0", "offset=1"),
+			"a proxy asks only for later heads": replaceInQuery("from=", "from=9999&ignored="),
+			"honest parties":                    {withoutBundles, withoutBundles},
+			"two parties omit an entry":         {withoutBundles, logtest.RoutePrefix("/tile/entries/", http.NotFoundHandler(), hiding)},
+			"too few parties have heads":        {withoutHeads, f.view},
 		} {
 			f.Serve(protocol.AllParties, handlers[0])
 			f.Serve(protocol.NewPartySet(1, 2), handlers[1])
