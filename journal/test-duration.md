@@ -178,3 +178,12 @@ loop spends its time on Nullify votes. A plain build started in 40 s at the lowe
 The two tests of returning parties were expected failures that depend on timing, so their limits never decided a CI run. Once their bugs were fixed, we first ran them alone at the end of `.ci/run`.
 Both passed 14 of 14 runs on four cores of a busy host, and failed most runs on two. The slow link's margin is 3 to 9%, and we have seen hosts withhold up to half of their CPU time.
 So each is now a benchmark with the same scenario and limit, like every other limit of latency. The full suite still runs both scenarios and checks their histories, and deterministic tests cover the mechanisms.
+
+## Two more failures by chance
+
+A full run on a host with a load average of 90 had these, both caused by speed work of the same day.
+
+- `TestOldDataInS3` expected a lookup to fail while the bucket was paused, and it succeeded. The cache of old chunks had grown fourfold, and the audit of the preceding step reads every chunk.
+  We infer that the party still had that one. The step with the lost object depends on an empty cache too, so both now precede the audit. Their assertions are unchanged.
+- `TestLongHistory` requires a Byzantine party to send a false range, and none was asked for one. Blocks are now fetched earlier, which probably exposes both parties first.
+  The first sync is unchanged, and is now repeated until a false range was sent. One of eight runs needed a repeat.

@@ -55,9 +55,10 @@ func TestOldDataInS3(t *testing.T) {
 	createOldCluster(t, c.options)
 	c.deleteOldData(t)
 	_ = t.Run("reads", c.checkReads) &&
-		t.Run("slow bucket", c.checkSlowBucket) &&
+		// These two steps need entries that no party has cached, so they precede the audit in checkSlowBucket.
 		t.Run("paused bucket", c.checkPausedBucket) &&
 		t.Run("lost object", c.checkLostObject) &&
+		t.Run("slow bucket", c.checkSlowBucket) &&
 		t.Run("rebuilt party", c.checkRebuiltParty)
 }
 

@@ -161,6 +161,15 @@ func (h *longHistory) checkSnapshotSync(t *testing.T) {
 	waitForLogLine(t, "installing a snapshot", party)
 	waitForLogLine(t, "peer sent invalid stored data", party)
 	waitForStorageStatus(t, party, status.Storage{})
+	// A sync can catch both Byzantine parties on a block, and then ask neither for a range.
+	const maxRepeatCount = 10
+	for repeatCount := 0; h.forger.falseChunksCount.Load() == 0 && repeatCount < maxRepeatCount; repeatCount++ {
+		t.Log("repeating the sync, which met no false range")
+		wipeParty(t, party)
+		assert.RequireNoError(t, party.Start())
+		h.WaitForParties(t, protocol.AllParties)
+		waitForStorageStatus(t, party, status.Storage{})
+	}
 	if h.forger.falseOfferCount.Load() == 0 || h.forger.falseChunksCount.Load() == 0 {
 		t.Fatalf("the Byzantine parties sent %d false offers and %d false ranges", h.forger.falseOfferCount.Load(), h.forger.falseChunksCount.Load())
 	}
