@@ -98,6 +98,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Monitors while parties pause, and one publisher at a time](monitors-and-publishers.md)
 - [Monitor and audit: proving forks without blaming the honest](monitor.md)
 - [Following a busy key](key-following.md)
+- [Why the monitor's verdict is not a function of append-only facts](monitor-facts.md)
 - [Auditing from a checkpoint](audit-from-checkpoint.md)
 - [Readers that do not pay for history](readers-without-history.md)
 - [Ten thousand monitors](ten-thousand-monitors.md)
