@@ -46,6 +46,8 @@ type Client struct {
 	openedCost, closedCost float64
 	// share is the client's fraction of the shared credits.
 	share float64
+	// isCountedAsSaturated is whether Window.saturatedCount includes the client.
+	isCountedAsSaturated bool
 }
 
 // latencies describes a client's latest deliveries.

@@ -46,7 +46,7 @@ func (t *Ticket) MustYield(now time.Time) bool {
 	defer w.mutex.Unlock()
 	w.divideCredits(now)
 	otherSaturatedCount := w.saturatedCount
-	if c.isSaturated(now) {
+	if c.isCountedAsSaturated {
 		otherSaturatedCount--
 	}
 	return otherSaturatedCount > 0 && t.precedingCost-c.closedCost > c.computeLimit(now)+MaxCallCost

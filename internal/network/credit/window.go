@@ -151,11 +151,12 @@ func (w *Window) countClients(now time.Time) {
 	w.busyCount, w.saturatedCount = 0, 0
 	for _, clients := range w.submitters {
 		for _, client := range clients {
-			if client.getDemandedCost() < 1 {
-				continue
+			isBusy := client.getDemandedCost() >= 1
+			client.isCountedAsSaturated = isBusy && client.isSaturated(now)
+			if isBusy {
+				w.busyCount++
 			}
-			w.busyCount++
-			if client.isSaturated(now) {
+			if client.isCountedAsSaturated {
 				w.saturatedCount++
 			}
 		}

@@ -129,3 +129,18 @@ func TestOnlyAnOverdraftBesideASaturatedClientYields(t *testing.T) {
 		}
 	}
 }
+
+func TestOverdraftYieldsWhileItsOwnClientBecomesSaturated(t *testing.T) {
+	var w Window
+	other, flooder := w.AddClient("other"), w.AddClient("flooder")
+	// The sample of the processors' delay does not decay before its time.
+	other.OpenTicket(startTime, 1, 1).MarkSubmitted(startTime.Add(-time.Minute), 0)
+	other.OpenTicket(startTime, 1, 1).MarkSubmitted(startTime.Add(time.Hour), time.Minute)
+	flooder.OpenTicket(startTime, 10*MaxCallCost, 0).MarkSubmitted(startTime, 0)
+	last := flooder.OpenTicket(startTime, 1, 1)
+	for elapsed := time.Duration(0); elapsed < time.Second; elapsed += time.Millisecond {
+		if !last.MustYield(startTime.Add(elapsed)) {
+			t.Fatalf("the ticket does not yield after %v, although the other client is saturated", elapsed)
+		}
+	}
+}
