@@ -29,8 +29,21 @@ With a namespace of 20,000 keys, two proxies lowered heads, dropped a proposal, 
 
 `TestTilesAreCheckedAgainstCheckpoint` had lost its cases for level 0. That is right for the scans that no longer read those tiles, and the audit now has its own test.
 The replay after an unusable signed state stays, because it trusts no more than that state, and names unknown rules.
+It could hide a broken encoding, so a test now forbids it for a state with a void and a pending refresh.
+
+## Credits
+
+By reading, two parties cannot move a merged grant or the size of a task beyond the honest parties' values.
+In the queue model with a capacity of 20,000/s, an honest client offered 8,000/s. Another submitter offered 60,000/s on 1 or 32 connections, and followed the grants that its false demands earned.
+
+| That submitter states | Answers a second, at `d15ddeb` | Now | The p99 now |
+|---|--:|--:|--:|
+| the truth | 8,004 and 7,578 | 8,016 and 8,017 | 0.52 and 0.84 s |
+| a huge cost, a link delay of 1 s, or no demand | at least 7,752 | at least 8,004 | at most 0.78 s |
+| a round trip of 1 s | 1,839 and 1,871 | 1,944 and 2,105 | 1.52 and 1.74 s |
 
 ## Left as it is
 
 - A monitor's list of proposals, and the heads of its single keys, are unsigned as before. A proxy in front of all parties hid a freeze from it. The reference now asks for `https`.
 - Only 1,024 of the log API's connections make room for new ones. A reader that holds all the others needs fewer new connections than before to close an honest one.
+- A submitter that states a round trip of 1 s leaves an honest one about a tenth of the capacity, instead of half. The party takes that time on trust, and does not count it as queueing. The earlier rule did so too.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
 	"github.com/purlane/custody/receipt"
@@ -133,6 +134,31 @@ func TestProposalsAreReadInLists(t *testing.T) {
 		})
 		if err != nil || !slices.Equal(actual, expected) || requestCount.Load() > test.maxRequestCount {
 			t.Errorf("%s: %d requests gave the proposals %v and error %v, expected %v", name, requestCount.Load(), actual, err, expected)
+		}
+	}
+}
+
+// A signed state that the reader cannot decode would only make it replay the proposals.
+func TestSignedStateWithPendingRefreshAndVoidNeedsNoReplay(t *testing.T) {
+	for _, rulesVersion := range []uint8{protocol.BlockVersion4, protocol.BlockVersion5} {
+		cluster := logtest.NewCluster(t)
+		cluster.RulesVersion = rulesVersion
+		log := cluster.NewLog()
+		var parties protocol.Parties
+		for _, id := range protocol.AllParties.ListMembers() {
+			parties[id-1] = *cluster.Genesis.GetParty(id)
+			parties[id-1].SignerKey = protocoltest.GetPublicKey(protocoltest.DeriveKey("next signer of " + id.String()))
+			parties[id-1].EncryptionKey = protocoltest.GetPublicKey(protocoltest.DeriveKey("next encryption of " + id.String()))
+		}
+		log.AddEntries(cluster.ApproveProposal(governance.VoidPayouts(logtest.SubmitterID, time.UnixMilli(logtest.TimestampMS)))...)
+		log.AddEntries(cluster.ApproveProposal(governance.ChangeMembers(cluster.Genesis, &parties))...)
+		view, client := log.Publish(), cluster.NewClient(logclient.Options{})
+		cluster.Serve(protocol.AllParties, logtest.RoutePrefix("/entr", http.NotFoundHandler(), view))
+		signed := assert.RequireValue(client.FetchGovernanceState(t.Context(), view.Checkpoint, protocol.Digest{}))
+		cluster.Serve(protocol.AllParties, view)
+		replayed := assert.RequireValue(client.ReplayGovernance(t.Context(), view.Checkpoint))
+		if !bytes.Equal(signed.GetPermissions().Compress(), replayed.GetPermissions().Compress()) {
+			t.Errorf("rules version %d: got the listing %v, expected %v", rulesVersion, signed.BuildListing(), replayed.BuildListing())
 		}
 	}
 }
