@@ -101,8 +101,8 @@ type frameDecoder struct {
 	size, requestCount   int
 	isPrivate            bool
 	signature, approvals []byte
-	// salts holds those of the remaining requests, or is nil if the frame has them.
-	salts []byte
+	// seed is nil if the frame has the salts. Otherwise unpackFrame sets salts to those of the remaining requests.
+	seed, salts []byte
 }
 
 // newFrameDecoder reads all that precedes the requests.
@@ -131,9 +131,7 @@ func newFrameDecoder(frame []byte) (*frameDecoder, error) {
 		return nil, errMalformedFrame
 	}
 	d.approvals = unpackApprovals(d.reader, header[0])
-	if seed != nil {
-		d.salts = deriveSalts(seed, d.requestCount)
-	}
+	d.seed = seed
 	return d, nil
 }
 
@@ -157,15 +155,18 @@ func (d *frameDecoder) readSalt() (salt []byte) {
 
 // appendOpening appends the rest of the request after appendIDs.
 func (d *frameDecoder) appendOpening(data []byte, request *Request) []byte {
-	data = append(data, d.readSalt()...)
-	if d.isPrivate {
-		data = unpackPrivateMessage(d.reader, data, request)
-	} else {
-		data = unpackMessage(d.reader, data, request)
-	}
+	data = appendMessage(d.reader, d.isPrivate, append(data, d.readSalt()...), request)
 	request.Opening = data[request.OpeningOffset:]
 	binary.BigEndian.PutUint16(data[request.OpeningOffset-2:], uint16(len(request.Opening)))
 	return data
+}
+
+// appendMessage appends the next message to data, which ends with the salt of request.
+func appendMessage(reader *textcode.Reader, isPrivate bool, data []byte, request *Request) []byte {
+	if isPrivate {
+		return unpackPrivateMessage(reader, data, request)
+	}
+	return unpackMessage(reader, data, request)
 }
 
 // unpackFrame accepts a packed frame only if encodeFrame returns it for the result. It
@@ -174,6 +175,9 @@ func unpackFrame(frame []byte) (*Envelope, error) {
 	decoder, err := newFrameDecoder(frame)
 	if err != nil {
 		return nil, err
+	}
+	if decoder.seed != nil {
+		decoder.salts = deriveSalts(decoder.seed, decoder.requestCount)
 	}
 	envelope, reader, size, signature, approvals := decoder.envelope, decoder.reader, decoder.size, decoder.signature, decoder.approvals
 	data := append(make([]byte, 0, size), envelope.Bytes...)

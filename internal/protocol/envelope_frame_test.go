@@ -162,23 +162,38 @@ func requireRoundTrip(t *testing.T, envelope *protocol.Envelope) {
 		t.Fatalf("frame of %d bytes has decoded size %d and error %v, expected %d", len(envelope.Frame), size, err, len(envelope.Bytes))
 	}
 	if protocol.IsPackedFrame(envelope.Frame) {
-		requireOpenings(t, envelope)
+		requireMessages(t, envelope)
 	}
 }
 
-// requireOpenings decodes the last opening and every second one before it.
-func requireOpenings(t *testing.T, envelope *protocol.Envelope) {
+// requireMessages decodes the last message and every second one before it, without and with restart points, and then each one alone.
+func requireMessages(t *testing.T, envelope *protocol.Envelope) {
 	t.Helper()
-	var actual, expected []protocol.Request
+	index := assert.RequireValue(protocol.NewFrameIndex(envelope.Frame))
+	requireDecoding := func(expected []protocol.Request) {
+		var requests []protocol.Request
+		for _, request := range expected {
+			requests = append(requests, protocol.Request{ID: request.ID, KeyID: request.KeyID, OpeningOffset: request.OpeningOffset})
+		}
+		begin, end := index.LocateMessages(requests)
+		actual, extended, err := index.DecodeMessages(envelope.Frame[begin:end], requests)
+		if err != nil || !slices.EqualFunc(actual, expected, func(message []byte, request protocol.Request) bool { return bytes.Equal(message, request.GetMessage()) }) {
+			t.Fatalf("the messages of envelope %q are %q, with the error %v", envelope.Bytes, actual, err)
+		}
+		index = extended
+	}
+	var selected []protocol.Request
 	for position := (len(envelope.Requests) - 1) % 2; position < len(envelope.Requests); position += 2 {
-		request := envelope.Requests[position]
-		actual, expected = append(actual, protocol.Request{ID: request.ID, KeyID: request.KeyID, OpeningOffset: request.OpeningOffset}), append(expected, request)
+		selected = append(selected, envelope.Requests[position])
 	}
-	if err := protocol.DecodeOpenings(envelope.Frame, actual); err != nil || !reflect.DeepEqual(actual, expected) {
-		t.Fatalf("the requests of envelope %q are %v, with the error %v", envelope.Bytes, actual, err)
+	requireDecoding(selected)
+	requireDecoding(selected)
+	for position := range envelope.Requests {
+		requireDecoding(envelope.Requests[position : position+1])
 	}
-	actual[0].OpeningOffset++
-	if err := protocol.DecodeOpenings(envelope.Frame, actual[:1]); err == nil {
+	selected[0].OpeningOffset++
+	begin, end := index.LocateMessages(selected[:1])
+	if _, _, err := index.DecodeMessages(envelope.Frame[begin:end], selected[:1]); err == nil {
 		t.Fatalf("envelope %q has an opening inside of another", envelope.Bytes)
 	}
 }

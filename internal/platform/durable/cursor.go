@@ -5,11 +5,32 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"syscall"
 )
 
 // Read returns one record. A record that was never written is ErrCorrupt. Read
 // keeps no file open, so another process may remove or restore segments.
 func (t *Table) Read(number uint64) ([]byte, error) {
+	return t.readFromSegment(number, t.readRecord)
+}
+
+// ReadUnverified returns the bytes [begin, end) of a record without verifying its checksum. The caller must authenticate them.
+func (t *Table) ReadUnverified(number uint64, begin, end int) ([]byte, error) {
+	return t.readFromSegment(number, func(file *os.File, number uint64) ([]byte, error) {
+		offset, size, err := t.readSlot(file, number)
+		if err != nil {
+			return nil, err
+		}
+		if end > size-ChecksumSize {
+			return nil, NewCorruptError("record %d of %s has %d bytes, expected at least %d", number, file.Name(), size-ChecksumSize, end)
+		}
+		data := make([]byte, end-begin)
+		return data, ReadAt(file, data, offset+int64(begin))
+	})
+}
+
+// readFromSegment calls read with the open segment of record number.
+func (t *Table) readFromSegment(number uint64, read func(file *os.File, number uint64) ([]byte, error)) ([]byte, error) {
 	t.readPermits <- struct{}{}
 	defer func() { <-t.readPermits }()
 	file, err := t.openReader(number / t.segmentSize)
@@ -20,11 +41,12 @@ func (t *Table) Read(number uint64) ([]byte, error) {
 	if err := DisableReadahead(file); err != nil {
 		return nil, err
 	}
-	return t.readRecord(file, number)
+	return read(file, number)
 }
 
 func (t *Table) openReader(segment uint64) (*os.File, error) {
-	return t.openSegment(segment, os.O_RDONLY)
+	// O_NONBLOCK has no effect on a regular file. Without it, os.OpenFile sets and clears it in four system calls.
+	return t.openSegment(segment, os.O_RDONLY|syscall.O_NONBLOCK)
 }
 
 // Cursor reads many records of a table on one goroutine, in any order. It keeps
@@ -109,20 +131,29 @@ func listOverlappingSlots(extents []recordExtent) (slots []uint64) {
 	return slots
 }
 
-func (t *Table) readRecord(file *os.File, number uint64) ([]byte, error) {
+// readSlot returns the extent of a record with its checksum.
+func (t *Table) readSlot(file *os.File, number uint64) (offset int64, size int, err error) {
 	layout, slot := t.getLayout(number/t.segmentSize), make([]byte, slotSize)
 	if err := ReadAt(file, slot, layout.getSlotOffset(number)); err != nil {
-		return nil, err
+		return 0, 0, err
 	}
-	offset, size, isValid := layout.parseSlot(slot)
+	recordOffset, recordSize, isValid := layout.parseSlot(slot)
 	if !isValid {
-		return nil, NewCorruptError("%s has no record %d", file.Name(), number)
+		return 0, 0, NewCorruptError("%s has no record %d", file.Name(), number)
+	}
+	return int64(recordOffset), int(recordSize), nil
+}
+
+func (t *Table) readRecord(file *os.File, number uint64) ([]byte, error) {
+	offset, size, err := t.readSlot(file, number)
+	if err != nil {
+		return nil, err
 	}
 	data := make([]byte, size)
-	if err := ReadAt(file, data, int64(offset)); err != nil {
+	if err := ReadAt(file, data, offset); err != nil {
 		return nil, err
 	}
-	record, ok := VerifyChecksum(data, layout.checksumSeed+int64(number))
+	record, ok := VerifyChecksum(data, t.getLayout(number/t.segmentSize).checksumSeed+int64(number))
 	if !ok {
 		return nil, NewCorruptError("record %d of %s fails its checksum", number, file.Name())
 	}

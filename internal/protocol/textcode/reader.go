@@ -38,6 +38,12 @@ func (r *Reader) IsValid() bool { return r.position <= 8*uint(len(r.data)) }
 // Invalidate makes the reader fail.
 func (r *Reader) Invalidate() { r.position = 8*uint(len(r.data)) + 1 }
 
+// GetPosition returns the number of bits before the next read.
+func (r *Reader) GetPosition() uint { return r.position }
+
+// SetPosition continues after bitCount bits of the input. It also ends a failure.
+func (r *Reader) SetPosition(bitCount uint) { r.position = bitCount }
+
 // CountEscapes returns the number of escaped bytes in all texts so far. Quotes and
 // backslashes are always escaped.
 func (r *Reader) CountEscapes() int { return r.escapeCount }

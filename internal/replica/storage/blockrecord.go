@@ -28,6 +28,8 @@ type storedBlock struct {
 	frames [][]byte
 	// isVersion1 means that frames holds envelopes that were never packed.
 	isVersion1 bool
+	// recordSize is set only by parseBlockRecord, and not for version 1.
+	recordSize int
 
 	mutex sync.Mutex // guards envelopes
 	// envelopes holds the frames that have been decoded, by position.
@@ -142,6 +144,7 @@ func splitEnvelopes(header protocol.FinalizedBlock, body []byte) *storedBlock {
 
 // parseBlockRecord decodes no frame. The block aliases input.
 func parseBlockRecord(input cryptobyte.String, height uint64) (*storedBlock, error) {
+	recordSize := len(input)
 	header, err := parseBlockHeader(&input, height)
 	if err != nil {
 		return nil, err
@@ -150,7 +153,7 @@ func parseBlockRecord(input cryptobyte.String, height uint64) (*storedBlock, err
 		return parseVersion1Envelopes(header, input)
 	}
 	input.Skip(1)
-	block := &storedBlock{FinalizedBlock: header, frames: make([][]byte, len(header.Block.Envelopes))}
+	block := &storedBlock{FinalizedBlock: header, frames: make([][]byte, len(header.Block.Envelopes)), recordSize: recordSize}
 	for position := range block.frames {
 		if !input.ReadUint24LengthPrefixed((*cryptobyte.String)(&block.frames[position])) {
 			return nil, durable.NewCorruptError("frame %d of block %d is truncated", position, height)
@@ -160,6 +163,15 @@ func parseBlockRecord(input cryptobyte.String, height uint64) (*storedBlock, err
 		return nil, durable.NewCorruptError("frames of block %d differ from its references in number or size", height)
 	}
 	return block, nil
+}
+
+// locateFrame returns the offset of a frame in the record from which the block was parsed.
+func (b *storedBlock) locateFrame(position int) int {
+	offset := b.recordSize + 3
+	for _, frame := range b.frames[position:] {
+		offset -= 3 + len(frame)
+	}
+	return offset
 }
 
 func parseVersion1Envelopes(header protocol.FinalizedBlock, compressed []byte) (*storedBlock, error) {

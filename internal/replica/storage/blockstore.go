@@ -36,6 +36,8 @@ type blockStore struct {
 	recent blockCache
 	// lastRead serves consecutive reads from one older block.
 	lastRead atomic.Pointer[storedBlock]
+	// indexedFrames serves repeated reads from older envelopes, by locator.computeCacheKey.
+	indexedFrames slotCache[indexedFrame]
 	// buffer is the scratch space of appendBlock. It keeps no unusually large record.
 	buffer []byte
 }
@@ -49,7 +51,7 @@ func newChainTable(directory string, segmentSize uint64) *durable.Table {
 func openBlockStore(table *durable.Table, cacheBytes int, clusterID protocol.Digest, opened *snapshot) (*blockStore, error) {
 	s, snapshotBlock := &blockStore{table: table, clusterID: clusterID, isVersion5: opened.version5Height != 0}, opened.block
 	identifySegments(table, clusterID, TableBlocks, opened.version5Height, s.isVersion5)
-	s.recent.byteLimit = cacheBytes
+	s.recent.byteLimit, s.indexedFrames = cacheBytes, make(slotCache[indexedFrame], indexedFrameSlots)
 	s.last.Store(&protocol.FinalizedBlock{Block: snapshotBlock})
 	if err := s.table.SyncExisting(snapshotBlock.Height); err != nil {
 		return nil, err

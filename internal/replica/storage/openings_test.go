@@ -3,13 +3,16 @@ package storage
 import (
 	"bytes"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"testing"
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -32,8 +35,9 @@ func buildPayoutStore(t testing.TB, blockCount, envelopeSize int) (store *Store,
 			}
 			envelope := assert.RequireValue(protocol.ParseEnvelope(builder.Sign(protocol.Digest{}, time.UnixMilli(0), submitterKey)))
 			for _, request := range envelope.Requests {
-				entry := newRequestEntry(string(request.ID))
-				entry.Attachment, entry.AttachmentOffset = request.Opening, request.OpeningOffset
+				logged := receipt.RequestEntry{KeyID: request.KeyID, RequestID: request.ID, SubmitterID: []byte("submitter")}
+				logged.Commitment = receipt.ComputeCommitment(request.Opening[:protocol.SaltSize], request.GetMessage())
+				entry := Entry{Data: logged.Append(nil), RequestID: request.ID, KeyNumber: 1, Attachment: request.Opening, AttachmentOffset: request.OpeningOffset}
 				entries[position], openings = append(entries[position], entry), append(openings, request.Opening)
 			}
 			frames, block.Block.Envelopes = append(frames, envelope.Frame), append(block.Block.Envelopes, newTestRef(len(envelope.Bytes)))
@@ -47,7 +51,7 @@ func buildPayoutStore(t testing.TB, blockCount, envelopeSize int) (store *Store,
 }
 
 func TestOpeningsAreReadInAnyOrder(t *testing.T) {
-	store, expected := buildPayoutStore(t, 4, 20)
+	store, expected := buildPayoutStore(t, 4, 100)
 	random := rand.New(rand.NewPCG(1, 2))
 	for count := range 200 {
 		indexes := make([]uint64, count)
@@ -80,6 +84,47 @@ func TestInterleavedOpeningsReadEachEnvelopeOnce(t *testing.T) {
 	}
 }
 
+func TestIndexedEnvelopesNeedNoWholeBlock(t *testing.T) {
+	const envelopeSize = 200
+	store, expected := buildPayoutStore(t, 3, envelopeSize)
+	for index := range uint64(4 * envelopeSize) {
+		leaves := []*leaf{assert.RequireValue(store.readLeaf(index))}
+		actual := store.blocks.readIndexedOpenings(leaves)
+		if isFirstRead := index%envelopeSize == 0; isFirstRead && actual == nil {
+			actual = assert.RequireValue(store.readEnvelopeOpenings(leaves))
+		}
+		if len(actual) != 1 || !bytes.Equal(actual[0], expected[index]) {
+			t.Fatalf("entry %d has the openings %q, expected %q", index, actual, expected[index])
+		}
+	}
+}
+
+func TestIndexedEnvelopesYieldNoCorruptOpening(t *testing.T) {
+	const envelopeSize = 70
+	store, expected := buildPayoutStore(t, 2, envelopeSize)
+	path := store.blocks.table.GetSegmentPath(0)
+	record := assert.RequireValue(store.blocks.table.Read(1))
+	recordOffset := bytes.Index(assert.RequireValue(os.ReadFile(path)), record)
+	refusalCount := 0
+	for offset := 0; offset < len(record); offset += 37 {
+		assert.RequireValue(store.ReadOpenings([]uint64{envelopeSize - 1, 2*envelopeSize - 1}))
+		flipBit(t, path, int64(recordOffset+offset))
+		for index := uint64(offset % 5); index < 2*envelopeSize; index += 5 {
+			store.blocks.lastRead.Store(nil)
+			actual, err := store.ReadOpenings([]uint64{index})
+			if errors.Is(err, ErrCorrupt) {
+				refusalCount++
+			} else if err != nil || !bytes.Equal(actual[0], expected[index]) {
+				t.Fatalf("with a flipped bit at offset %d, entry %d has the openings %q and the error %v, expected %q", offset, index, actual, err, expected[index])
+			}
+		}
+		flipBit(t, path, int64(recordOffset+offset))
+	}
+	if refusalCount == 0 {
+		t.Error("no flipped bit caused ErrCorrupt")
+	}
+}
+
 // A check of the store has a reader for each core.
 func TestAlternatingReadersDecodeEachEnvelopeOnce(t *testing.T) {
 	const envelopeSize, maxByteCount = protocol.MaxEnvelopeRequests, 4 << 20
@@ -100,17 +145,26 @@ func TestAlternatingReadersDecodeEachEnvelopeOnce(t *testing.T) {
 	}
 }
 
-// BenchmarkScatteredOpenings reads random entries of 131,072, whose blocks are not cached.
+// BenchmarkScatteredOpenings reads random entries of 131,072, whose blocks are not cached. Without indexes
+// of frames, each read is the first of its envelope, as in a long log.
 func BenchmarkScatteredOpenings(b *testing.B) {
 	const entryCount = 1 << 17
 	for _, envelopeSize := range []int{512, protocol.MaxEnvelopeRequests} {
 		store, _ := buildPayoutStore(b, entryCount/2/envelopeSize, envelopeSize)
-		for _, readSize := range []int{1, 128} {
-			b.Run(fmt.Sprintf("envelope=%d/read=%d", envelopeSize, readSize), func(b *testing.B) {
+		for _, test := range []struct {
+			readSize  int
+			isIndexed bool
+		}{{1, false}, {1, true}, {128, false}, {128, true}} {
+			readSize := test.readSize
+			b.Run(fmt.Sprintf("envelope=%d/read=%d/indexed=%t", envelopeSize, readSize, test.isIndexed), func(b *testing.B) {
 				random, indexes := rand.New(rand.NewPCG(1, 2)), make([]uint64, readSize)
+				store.blocks.indexedFrames = make(slotCache[indexedFrame], indexedFrameSlots)
 				for b.Loop() {
 					for i := range indexes {
 						indexes[i] = random.Uint64N(entryCount)
+					}
+					if !test.isIndexed {
+						store.blocks.indexedFrames = make(slotCache[indexedFrame], 1)
 					}
 					assert.RequireValue(store.ReadOpenings(indexes))
 				}
