@@ -14,6 +14,8 @@ const (
 	// syncPeakLifetime is the multiple of a wait for which a party goes on reporting it. That
 	// outlasts the timeouts which were running, so one stall of the disks has no later effect.
 	syncPeakLifetime = 2 * stepFinalization
+	// maxSyncPeakLifetime bounds that time, in which faulty leaders have long timeouts although the disk has recovered.
+	maxSyncPeakLifetime = health.ResponseTimeout
 )
 
 // pendingOutput is an Output whose Records are not yet durable.
@@ -48,7 +50,7 @@ func (c *Core) NotifyDurable(now time.Time, sequence uint64) {
 	}
 	c.setTime(now)
 	if wait := c.getPendingWait(); wait >= d.peakWait || c.now >= d.peakExpiresAt {
-		d.peakWait, d.peakExpiresAt = wait, c.now+syncPeakLifetime*wait
+		d.peakWait, d.peakExpiresAt = wait, c.now+min(syncPeakLifetime*wait, maxSyncPeakLifetime)
 	}
 	for ; len(d.pending) > 0 && d.pending[0].sequence <= sequence; d.pending = d.pending[1:] {
 		d.sequence, d.finalizedView = d.pending[0].sequence, d.pending[0].recordedView
@@ -71,7 +73,12 @@ func (c *Core) getPendingWait() time.Duration {
 // getOwnSyncDelay returns the time by which this party's vote log delays a vote beyond
 // expectedSyncTime. It rises during a slow fsync, so the onset of slow disks ends no term.
 func (c *Core) getOwnSyncDelay() time.Duration {
-	return max(c.durability.peakWait, c.getPendingWait(), expectedSyncTime) - expectedSyncTime
+	peakWait := c.durability.peakWait
+	if c.now >= c.durability.peakExpiresAt {
+		// A leader that proposes nothing causes no fsync that would replace the peak.
+		peakWait = min(peakWait, maxSyncPeakLifetime/syncPeakLifetime)
+	}
+	return max(peakWait, c.getPendingWait(), expectedSyncTime) - expectedSyncTime
 }
 
 // updateSyncDelay selects the delay that the fourth-fastest voting peer reports. As with the
