@@ -81,24 +81,30 @@ func (c *Core) getOwnSyncDelay() time.Duration {
 	return max(peakWait, c.getPendingWait(), expectedSyncTime) - expectedSyncTime
 }
 
-// updateSyncDelay selects the delay that the fourth-fastest voting peer reports. As with the
-// round trip, two Byzantine parties cannot move it outside the range of the honest peers.
+// updateSyncDelay selects the delay that the fourth-fastest voting peer reports. A silent peer counts with the duration
+// of its silence. So two Byzantine parties cannot raise the result above the time for which an honest peer delays its votes.
 func (c *Core) updateSyncDelay() {
 	t := &c.timing
-	delays := make([]time.Duration, 0, protocol.PartyCount)
+	delays, heardDelays := make([]time.Duration, 0, protocol.PartyCount), make([]time.Duration, 0, protocol.PartyCount)
 	for id := protocol.PartyID(1); id <= protocol.PartyCount; id++ {
 		// isReachable depends on the result, so applyRules would not end if it were used here.
-		if p := &c.peers[id]; p.probe.Voting && !p.disconnected && !c.isSilent(id) {
-			delayUS := min(p.probe.EchoesUS[id-1], uint64(health.ResponseTimeout.Microseconds()))
-			delays = append(delays, time.Duration(delayUS)*time.Microsecond)
+		if p := &c.peers[id]; p.probe.Voting && !p.disconnected {
+			delay := time.Duration(min(p.probe.EchoesUS[id-1], uint64(health.ResponseTimeout.Microseconds()))) * time.Microsecond
+			if c.isSilent(id) {
+				delay = max(delay, c.getSilenceDuration(id))
+			} else {
+				heardDelays = append(heardDelays, delay)
+			}
+			delays = append(delays, delay)
 		}
 	}
 	slices.Sort(delays)
+	slices.Sort(heardDelays)
 	t.ownSyncDelay, t.hiddenSyncDelay = c.getOwnSyncDelay(), 0
-	if len(delays) >= protocol.Quorum-1 {
+	if len(heardDelays) >= protocol.Quorum-1 {
 		t.peerSyncDelay = delays[protocol.Quorum-2]
 	}
-	if len(delays) >= protocol.Quorum {
-		t.hiddenSyncDelay = max(t.ownSyncDelay-delays[protocol.Quorum-1], 0)
+	if len(heardDelays) >= protocol.Quorum {
+		t.hiddenSyncDelay = max(t.ownSyncDelay-heardDelays[protocol.Quorum-1], 0)
 	}
 }

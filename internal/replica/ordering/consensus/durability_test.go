@@ -189,3 +189,36 @@ func TestUnsignedProposalIsNoVote(t *testing.T) {
 		f.expectVote(makeSubject(Notarize, &signed), isSameBlock)
 	}
 }
+
+// A retransmission or a busy host silences an honest peer for 45 ms. The two liars cast no vote, so that delays the quorum.
+func TestTwoFaultyPartiesCannotRaiseSyncDelayAboveAnHonestSilence(t *testing.T) {
+	t.Parallel()
+	const pauseDuration = 45 * time.Millisecond
+	s := startCluster(t, 30*time.Millisecond)
+	leader, term := getLeaders(s)[0], s.checker.counts.terms
+	faulty, paused := []*simHost{getLaterHost(leader, 3), getLaterHost(leader, 4)}, getLaterHost(leader, 5)
+	s.intercept = func(from, to *simHost, data []byte) bool {
+		if slices.Contains(faulty, from) && data[1] == typeProbe {
+			probe := mustParse(data).(*Probe)
+			probe.EchoesUS[from.id-1] = math.MaxUint64
+			s.deliverLate(from, to, probe.Marshal(), 0)
+		}
+		return !slices.Contains(faulty, from)
+	}
+	var highestTimeout time.Duration
+	for delay := time.Duration(0); delay < 4*time.Second; delay += 5 * time.Millisecond {
+		s.scheduleAction(delay, func() {
+			highestTimeout = max(highestTimeout, leader.core.GetStatus().LeaderTimeout)
+			for _, h := range faulty {
+				h.runAction(func() { h.core.sendProbe(h.core.others) })
+			}
+			if delay%time.Second == time.Second/2 {
+				paused.pauseFor(pauseDuration)
+			}
+		})
+	}
+	measureLatencies(t, s, 4*time.Second)
+	if limit := 100*time.Millisecond + 4*(pauseDuration+keepaliveInterval); highestTimeout > limit || s.checker.counts.terms != term {
+		t.Errorf("the leader timeout reached %s and the term is %d, expected at most %s and term %d", highestTimeout, s.checker.counts.terms, limit, term)
+	}
+}

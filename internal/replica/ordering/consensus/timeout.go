@@ -171,7 +171,12 @@ func (c *Core) isOverdue() bool {
 // isSilent reports whether peer has missed the messages that a running party sends
 // while a finalization is due.
 func (c *Core) isSilent(peer protocol.PartyID) bool {
-	return c.now >= max(c.timing.dueAt+c.timing.getDelay(), c.peers[peer].heardAt)+c.getMargin()*3/4
+	return c.getSilenceDuration(peer) >= c.getMargin()*3/4
+}
+
+// getSilenceDuration returns how long peer has sent nothing while a finalization is due. It is negative before that.
+func (c *Core) getSilenceDuration(peer protocol.PartyID) time.Duration {
+	return c.now - max(c.timing.dueAt+c.timing.getDelay(), c.peers[peer].heardAt)
 }
 
 // isAvailable reports whether party could lead now. It has no memory of faults.
