@@ -1,6 +1,10 @@
 package mempool
 
-import "time"
+import (
+	"time"
+
+	"github.com/purlane/custody/internal/network/health"
+)
 
 // resendWait postpones the fetches of pending envelopes after a catch-up. A client sends no envelope
 // to a party that is far behind, and all its unordered ones once that party takes envelopes again.
@@ -41,7 +45,8 @@ func (w *resendWait) recordCopy(late lateCopy, grace time.Duration) {
 }
 
 // getDeadline bounds the delay that a faulty submitter can cause to half the duration of the catch-up.
-// The envelopes of that period arrive sooner, unless the load takes more than half of the link.
+// The envelopes of that period arrive sooner, unless the load takes more than half of the link. A party is also
+// behind during a whole outage, so the delay has a fixed limit too.
 func (w *resendWait) getDeadline() instant {
-	return min(w.nextCopyDeadline, w.caughtUpAt+(w.caughtUpAt-w.behindAt)/2)
+	return min(w.nextCopyDeadline, w.caughtUpAt+min((w.caughtUpAt-w.behindAt)/2, health.ResponseTimeout))
 }

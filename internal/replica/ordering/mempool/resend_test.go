@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -72,4 +73,16 @@ func TestWaitForResendsOverlapsTheEndOfTheCatchUp(t *testing.T) {
 	missed := c.missPendingEnvelopes(1, time.Second)
 	c.advanceTime(roundTrip)
 	requireEqual(t, "parties at which the envelope is ready", c.listReady(missed[0]), protocol.AllParties)
+}
+
+// A party that waits for a quorum is behind for the whole outage. The submitter repeats one envelope that the party already holds.
+func TestRepeatedCopyDelaysFetchesByAtMostTheLongestWait(t *testing.T) {
+	c := newCluster(t)
+	missed := c.missPendingEnvelopes(2, 20*time.Second)
+	for range health.ResponseTimeout/(grace/2) + 1 {
+		c.submitTo(missed[0], 7)
+		c.advanceTime(grace / 2)
+	}
+	c.advanceTime(roundTrip)
+	requireEqual(t, "parties at which the other envelope is ready", c.listReady(missed[1]), protocol.AllParties)
 }
