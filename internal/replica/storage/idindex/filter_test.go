@@ -248,3 +248,33 @@ func TestBulkLoadBuildsFiltersOnlyAtItsEnd(t *testing.T) {
 		t.Errorf("the search has %d candidates, expected the own index for each of %d fingerprints", len(candidates), len(fingerprints))
 	}
 }
+
+// Each round closes the index during the merges of a bulk load or of its end, and inserts again what was not durable.
+func TestInterruptedBulkLoadLosesNoPair(t *testing.T) {
+	t.Parallel()
+	const stepSize, roundCount = 500, 12
+	limits, directory := Limits{MemtablePairs: stepSize, UnpartitionedRunPairs: 8 * stepSize, FilterBytes: 8 * stepSize}, t.TempDir()
+	random, fingerprints := rand.New(rand.NewPCG(19, 20)), make([]uint64, 5*stepSize*roundCount)
+	pairs := make([]Pair, len(fingerprints))
+	for i := range pairs {
+		fingerprints[i] = random.Uint64() >> (64 - FingerprintBits)
+		pairs[i] = Pair{Fingerprint: fingerprints[i], Index: uint64(i)}
+	}
+	for round := 1; round <= roundCount; round++ {
+		index, end := assert.RequireValue(Open(directory, limits, testTreeHead, func(err error) { t.Error(err) })), 5*stepSize*round
+		index.RecordTreeHead(testTreeHead)
+		index.StartBulkLoad()
+		assert.RequireNoError(t, index.Insert(pairs[index.GetEnd():end], 0))
+		if round%3 == 0 {
+			flushIndex(t, index)
+			waitForMerges(index)
+			index.isBulkLoading.Store(false)
+			index.changed.Broadcast()
+		}
+		candidates := assert.RequireValue(index.SearchSince(fingerprints[:end], 0))
+		if len(candidates) != end || slices.ContainsFunc(candidates, func(found Candidate) bool { return found.Index != uint64(found.Position) }) {
+			t.Errorf("round %d has %d candidates, expected the own index for each of %d fingerprints", round, len(candidates), end)
+		}
+		assert.RequireNoError(t, index.Close())
+	}
+}
