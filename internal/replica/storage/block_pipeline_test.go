@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/purlane/custody/internal/platform/durable/durabletest"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/assert"
 )
@@ -100,3 +101,30 @@ func TestFetchedBlocksKeepOneCertificateInEachInterval(t *testing.T) {
 type acceptingPeers struct{ Peers }
 
 func (acceptingPeers) VerifyFinalization(*protocol.Block, []byte) error { return nil }
+
+// The progress file must not pass a block that the power loss erases.
+func TestBlockBackfillSurvivesPowerLossAtEachSync(t *testing.T) {
+	t.Parallel()
+	const height = 40
+	chain := newTestChain(44, height)
+	source := openTestStore(t, chain.buildStore(t, height))
+	options := Options{Owner: testOwner, Peers: exportingPeers{source: source}, Logger: slog.New(slog.DiscardHandler)}
+	for syncCount, hasFinished := 0, false; !hasFinished; syncCount++ {
+		disk := durabletest.NewDisk(t, uint64(syncCount))
+		copyTestSnapshot(t, source, height, disk.Directory)
+		store := assert.RequireValue(openWithLimits(t.Context(), disk.Directory, options, testLimits))
+		disk.CutPowerAfter(syncCount)
+		hasFinished = store.backfillBlocks() == nil && !disk.IsPowerLost()
+		disk.CutPower()
+		_ = store.Close()
+		disk.Restart(durabletest.LoseAllWrites)
+		store = assert.RequireValue(openWithLimits(t.Context(), disk.Directory, options, testLimits))
+		assert.RequireNoError(t, store.backfillBlocks())
+		for _, expected := range chain.blocks[1:] {
+			if actual, err := store.ReadHeader(expected.block.Block.Height); err != nil || actual.Block.ComputeDigest() != expected.block.Block.ComputeDigest() {
+				t.Fatalf("block %d is not restored after a power loss at sync %d: %v", expected.block.Block.Height, syncCount, err)
+			}
+		}
+		assert.RequireNoError(t, store.Close())
+	}
+}
