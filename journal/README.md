@@ -178,4 +178,5 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Model review of derived keys and paged snapshots](review-derived-keys.md)
 - [Model review of approvals and scoped tokens](review-approvals.md)
 - [Model review of the manual, by a first-time reader](review-manual.md)
+- [Model review of prepared votes, the faster backfill and the catch-up](review-prepared-votes.md)
 - [Model review of the faster arithmetic, envelopes, readers and credits](review-speed-work.md)

@@ -112,3 +112,24 @@ It reports each stop once, so a second `Pause` without a `Resume` would block. N
 
 `devnet.Process.Pause` had the same race, and now waits too. `backUpParties` copied a data directory right after the signal, and the upgrade tests then required that the party had not cosigned.
 The tests that follow a schedule use `StartPause`, which only sends the signal, so their timing is unchanged. The reviewing model wrote that change.
+
+## Prepared votes, returning parties and shorter test runs
+
+Another model judged the tests that changed after d15ddeb. No seed of an existing fault test changed.
+
+| Change | Verdict |
+|---|---|
+| Three tests of the ranges' deadlines became `TestRangeIsFetchedByDigestOnlyAfterItsReturn` and `TestRangeThatFourPeersLackDoesNotWaitForSilentOnes`. | **Weaker.** Nothing asserted the time until a range returns. `TestTwoFaultyPeersDelayARangeByAtMostSevenGracePeriods` restores the limit of 1 s for silent peers, and shows [a bug](bugs/trickling-peers-delay-return.md) for trickling ones. |
+| The two tests `TestCatchUpFetchesOnly…` allow two more grace periods. | Looser, by the recorded cost of the wait for resent envelopes. `TestEnvelopeThatIsNotResentIsFetched` asserts the new limit. |
+| `TestQueriesStayAtTheHeadWhileRangesAreOpen` returns its ranges, and `TestShortLagNeedsNoRange` has a party that is not behind. | Each asserts the same bound under the new rule. The first no longer shows that queries overtake an open range, which is the bug above. |
+| The limits of two returning pairs moved to benchmarks. | As strict as at d15ddeb, where a miss failed nothing and the histories were checked. But no CI run would notice a slower return. |
+| `returnBesideObstructedTransfers` adds a backlog when it repeats, and `TestLongHistory` repeats a sync that met no false range. | As strict. The first attempt is unchanged, a failed assertion is never repeated, and the fault must still occur. |
+| `TestOldDataInS3` runs the slow bucket after the paused one and the lost object. | As strict. Those two steps need uncached entries, and the slow bucket reads other ones. |
+| `Pause` waits for the stop (043c07a4). | Stricter. The schedules use `StartPause`, which is the earlier call. |
+| Failing fetches of the void list get 1.5 s instead of 0.3 s, and run in parallel (5ebde9ec). | As strict. The liars get more time to be believed, and the expected errors are the same. |
+| Six procedures share a cluster, and the state's tests audit each entry once (b4dccf99). | As strict. Each procedure has its own ledger, no test compares two results of the shared checker, and no node changes its store. |
+| `TestMarginDecaysAfterSlowDisks` uses starved hosts. | As strict, with the same limits. Slow disks no longer raise the margin, and `TestLeaderTimeoutFallsAfterSlowDisks` has the earlier fault. |
+| An idle block may cost two more broadcasts. | Looser by the unsigned proposal and one keepalive. It limits cost, and injects no fault. |
+| The test of power loss has more seeds, and the checker ignores a vote that may be prepared until it leaves. | Stricter. Seeds 0 to 2 have the same faults, and each vote that leaves must have its record and its envelopes on disk. |
+| Three expected failures became assertions: faulty leaders beside slow disks, scattered retries and the cold start. | Stricter, with the same workloads and limits. |
+| The Byzantine proxy forwards an unaltered proposal as it came. | As strict. It still replaces both the unsigned and the signed copy of an altered one. |

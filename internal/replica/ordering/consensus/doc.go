@@ -56,10 +56,11 @@
 //
 // Each probe states how long the sender's votes wait for its vote log, beyond expectedSyncTime. A
 // party's sync delay is the fourth-lowest of its voting peers' statements, or its own if that is
-// longer, so two faulty parties cannot raise it above an honest party's wait. The notarization may
-// take three sync delays longer, and the finalization four. The block interval grows too, so that
-// the pipeline does not fill. The proposal waits for no disk, so a leader that stops or censors is
-// replaced almost as soon on slow disks as on fast ones.
+// longer. A silent peer counts with the duration of its silence, so two faulty parties cannot raise
+// the delay above an honest party's wait or silence. The notarization may take three sync delays
+// longer, and the finalization four. The block interval grows too, so that the pipeline does not
+// fill. The proposal waits for no disk, so a leader that stops or censors is replaced almost as
+// soon on slow disks as on fast ones.
 //
 // # Faulty submitters
 //
