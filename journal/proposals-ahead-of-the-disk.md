@@ -83,7 +83,34 @@ So the gain is one fsync and a quarter, as the simulation said. The other rows r
 | 2,000/s, every fsync 400 ms; 4 | 3,152 ms | 5,754 misses | 2,999 ms |
 | 2,000/s, hosts stop for up to 1 s; 5 | 1,828 misses | 3,121 ms | 2,609 ms |
 
+A second series ran `d67b0d69` with ten cores at 12,000/s and six at 2,000/s. Its processors waited for 25, 10 and 11% of their CPU time. No run had a miss or a term change.
+
+| Fault | Worst window, ms | p99 after the first 7 s, ms |
+|---|--:|--:|
+| every fsync 100 ms, with `32d878c5` in alternation | 4,965 refusals; 909; 814 | 788; 840; 813 |
+| every fsync 100 ms | 882; 701; 688 | 871; 693; 676 |
+| two parties down and one disk 150 ms | 1,408; **2,315**; **1,571** | 1,077; 945; 936 |
+| every fsync 200 ms | 1,313; 1,237; 1,237 | 1,240; 1,225; 1,218 |
+| every fsync 400 ms | 4,291; 3,587; 3,447 | 4,220; 2,365; 2,356 |
+
+The row with two parties down misses its goal of 1.5 s, and once the promise. That scenario includes the kill and the restart of those parties under load. I did not find out which of them has the worst window, and did not run it with the old code.
+The worst window at 400 ms is above the 3.0 to 3.3 s that another harness had measured. That was not compared in alternation either.
+
 The simulation passed 6,000 schedules and 1,000 liveness schedules. The highest latency of those was 1.93 s, with seed 448. Its trace has no term change and no late block after the recovery, so the wait is in the signing.
+
+## A flood by two faulty parties
+
+An outside check had seen a p99 of 3.9 s while two faulty parties flooded the others, with all processes on four cores. I repeated that flood at a nominal 4,000 requests/s and 30 ms, three times for each size.
+The 18 cores ran `d67b0d69` for one flood of 13 s, and the others `cb22ee8c` for two.
+
+| Cores for all processes | Worst-window p99 of signing |
+|--:|---|
+| 4 | misses in every run |
+| 7 | 2,707 ms, and misses in two runs |
+| 18 | 1,173, 407 and 384 ms, with no violated rule |
+
+Even the 18 cores were 87 to 91% busy at the peak. On two cores, each flooding proxy and the link emulator took about as much CPU time as a replica, and the profile of an honest replica had no dominant function.
+The invented acknowledgements were the largest part of the flood's cost, with 14%. So the misses follow the shortage of CPU time on the shared machine, and nothing was changed. It was not run on separate machines.
 
 ## Hosts with steal time
 
