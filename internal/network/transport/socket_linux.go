@@ -2,6 +2,7 @@ package transport
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -29,10 +30,13 @@ func (s *socket) setOptions() {
 	})
 }
 
-// getSendState returns the zero value if the socket is closed.
+// getSendState returns the zero value if the socket is closed. It precedes each write to a stripe, so like
+// directConn it does not tell the Go scheduler of its system call, as unix.GetsockoptTCPInfo would.
 func (s *socket) getSendState() (state sendState) {
 	s.accessDescriptor(func(descriptor int) {
-		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+		info, size := unix.TCPInfo{}, uint32(unix.SizeofTCPInfo)
+		_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+		if errno == 0 {
 			state = sendState{
 				minRoundTrip:      time.Duration(info.Min_rtt) * time.Microsecond,
 				freeWindow:        (int(info.Snd_cwnd)-int(info.Unacked))*int(info.Snd_mss) - int(info.Notsent_bytes),
