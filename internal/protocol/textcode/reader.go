@@ -139,44 +139,6 @@ func (r *Reader) AppendText(output []byte) []byte {
 	return output
 }
 
-// SkipText returns the length of the next text. It is for input that AppendText has accepted before.
-func (r *Reader) SkipText() (length int) {
-	current := afterBoundary
-	for r.IsValid() {
-		peeked, usedCount := r.peekBits(), uint(0)
-		for usedCount <= peekedBitCount-2*maxCodeLength {
-			pair := plainPairs[current&7][peeked%(1<<maxCodeLength)]
-			if pair.getCount() == 0 {
-				break
-			}
-			length += pair.getCount()
-			usedCount += pair.getLength()
-			peeked >>= pair.getLength()
-			current = pair.getNextContext()
-		}
-		found := decodings[current&7][peeked%(1<<maxCodeLength)]
-		r.position += usedCount + uint(found.length)
-		switch {
-		case found.symbol >= ' ':
-			length++
-		case found.symbol == symbolEnd[0]:
-			return length
-		case found.symbol == symbolEscape[0]:
-			r.position += 8
-			length++
-		case found.symbol == symbolDigits[0]:
-			count := uint(r.ReadBits(digitRunLengthBits) + minDigitRun)
-			r.position += count/3*digitGroupBits[3] + digitGroupBits[count%3]
-			length += int(count)
-		default:
-			r.position += 4 * uint(len(patternDigitOffsets[found.symbol]))
-			length += len(patterns[found.symbol])
-		}
-		current = found.next
-	}
-	return length
-}
-
 // hasWritersChoices reports whether a Writer makes the choices of the text that ends output.
 func (r *Reader) hasWritersChoices(output []byte) bool {
 	for _, made := range r.choices {
