@@ -100,7 +100,7 @@ The set-up was that of the [target's rehearsal](target-rehearsal.md), with four 
 | the same for 30 s | 5, with 1 to 23% withheld | **7,760** of 3 million | 1,823 and more | 204 |
 
 **The target is missed.** The heavy refusals came whenever the quorum needed a starved host, and the commit then took 1 to 2 s. With five adequate hosts, 63 to 84% busy, 0.26% were refused.
-A busy client that starts beside 400 others gets a small share and is told that it is saturated, so its grant grows slowly. That is the likely cause of the gateways' first refusals, and is not fixed.
+A busy client that starts beside 400 others gets a small share and is told that it is saturated, so its grant grows slowly. That is the likely cause of the gateways' first refusals. It was [fixed in the queue model](bugs/gateway-refused-beside-many-clients.md) after these runs.
 128 clients cost 2.2 times the CPU time of one, above the goal of two.
 
 I also tried to raise the threshold of saturation by half of the envelope gap. Its two runs refused 23 and 39% with five parties, whose hosts then withheld up to 31 and 43%. That shows no gain, so it was dropped.

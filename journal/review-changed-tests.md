@@ -133,3 +133,15 @@ Another model judged the tests that changed after d15ddeb. No seed of an existin
 | The test of power loss has more seeds, and the checker ignores a vote that may be prepared until it leaves. | Stricter. Seeds 0 to 2 have the same faults, and each vote that leaves must have its record and its envelopes on disk. |
 | Three expected failures became assertions: faulty leaders beside slow disks, scattered retries and the cold start. | Stricter, with the same workloads and limits. |
 | The Byzantine proxy forwards an unaltered proposal as it came. | As strict. It still replaces both the unsigned and the signed copy of an altered one. |
+
+## The credit window's single rule
+
+A model that did not write the [rule](credit-rule.md) judged the tests that changed with it. No limit, workload or seed of the queue model's tests changed.
+
+| Change | Verdict |
+|---|---|
+| `TestQuickCommitsOfLargeEnvelopesAreNoSaturation` lost an assertion. | It required a small party to report saturation at a latency of 160 ms, which was [the bug](bugs/credits-packet-loss-refused.md). But the test was **weaker**: it lost the large party too, and nothing showed that its delays can saturate at all. Both are restored, the second with a commit wait of 700 ms. |
+| The other client in `TestEnvelopeBeyondTheGrantWaitsForEarlierOnesWhileOthersAreSaturated` has an old open submission. | As strict. Saturation now needs a measured wait, and the test still waits for it. The assertions are unchanged, and fail if no ticket yields. |
+| `TestColdStartWithDelayedPingsKeepsLatency` is no expected failure any more. | Stricter, with the same limit and a second link delay. It fails if the estimate of a commit's queueing counts without a measured wait. It passes without slow start, whose doubling the two tests of slowing disks require. |
+| `TestClientsThatStartTogetherShareOneWindow` expects 2,400 credits instead of 2,048. | As strict. It tests the division of that constant. |
+| The model's clients have different gaps. | It follows the product, and the fractions are fixed. But the model sets them itself, so it would not notice if the dispatcher stopped drawing one. |

@@ -39,17 +39,34 @@ func TestColdStartWithDelayedPingsKeepsLatency(t *testing.T) {
 	}
 }
 
-// The delays are those of parties that are about half busy.
-func TestManyClientsStartAtTheTargetRateWithoutRefusal(t *testing.T) {
-	const clientCount, submitterCount, rate, capacity = 400, 16, 100_000, 160_000
+// newManyClientModel has 400 idle clients of 16 submitters. The delays are those of parties that are about half busy.
+func newManyClientModel(capacity int) *queueModel {
+	const clientCount, submitterCount = 400, 16
 	m := newQueueModel(0)
 	for i := range clientCount {
 		m.addClient(fmt.Sprint("submitter-", i%submitterCount)).arrivals[classWrite] = float64(i % callLoad.requestCount)
 	}
 	m.envelopeCost, m.signingDelay, m.linkDelay, m.intakeDuration = credit.EnvelopeCost, 100*time.Millisecond, 20*time.Millisecond, 2*time.Millisecond
 	m.runLoad(time.Second, capacity)
+	return m
+}
+
+func TestManyClientsStartAtTheTargetRateWithoutRefusal(t *testing.T) {
+	const rate, capacity = 100_000, 160_000
+	m := newManyClientModel(capacity)
 	m.runWrites(4*time.Second, rate, capacity)
 	requireNoRefusal(t, m, 2*time.Second-1)
 	m.runLoad(3*time.Second, capacity)
 	requireNoRefusal(t, m, 850*time.Millisecond)
+}
+
+func TestGatewayStartsBesideManyClientsOfItsSubmitterWithoutRefusal(t *testing.T) {
+	const clientRate, gatewayRate, capacity = 88_000, 3000, 160_000
+	for _, startDelay := range []time.Duration{0, 5 * time.Second} {
+		m := newManyClientModel(capacity)
+		m.runWrites(startDelay, clientRate, capacity)
+		m.addClient("submitter-0").rates[classWrite] = gatewayRate
+		m.runLoad(5*time.Second, capacity)
+		requireNoRefusal(t, m, 2*time.Second-1, int(startDelay.Seconds()))
+	}
 }

@@ -64,6 +64,8 @@ type modelClient struct {
 	pongAt, pingAt   time.Time
 	// holdsSubmissions makes the client ignore its grant, and never release a submission.
 	holdsSubmissions bool
+	// roundTripError is added to the round trip that the client states.
+	roundTripError time.Duration
 
 	latencies     [classCount][]time.Duration
 	refusalCounts [classCount]int
@@ -177,7 +179,7 @@ func (m *queueModel) exchangePing(client *modelClient) {
 		client.grant = client.nextGrant
 	}
 	if !m.now.Before(client.pingAt) {
-		demand := credit.Demand{Cost: client.admission.getSpentCredits() + client.admission.getWaiting().getCost(), RoundTrip: m.roundTrip, LinkDelay: m.linkDelay}
+		demand := credit.Demand{Cost: client.admission.getSpentCredits() + client.admission.getWaiting().getCost(), RoundTrip: m.roundTrip + client.roundTripError, LinkDelay: m.linkDelay}
 		client.nextGrant = client.account.ComputeGrant(m.now, demand)
 		client.pongAt, client.pingAt = m.now.Add(m.roundTrip), m.now.Add(max(m.roundTrip, busyPingInterval+client.grant.EnvelopeGap))
 	}

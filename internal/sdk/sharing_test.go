@@ -169,6 +169,37 @@ func TestSubmitterGainsNothingFromMoreClients(t *testing.T) {
 	}
 }
 
+func TestSubmitterGainsNothingFromAnOverstatedRoundTrip(t *testing.T) {
+	const honestRate, capacity = 8000, 20_000
+	for _, connectionCount := range []int{1, 32} {
+		m := newQueueModel(1)
+		m.clients[0].rates[classWrite] = honestRate
+		for range connectionCount {
+			faulty := m.addClient("faulty")
+			faulty.rates[classWrite], faulty.roundTripError = 3*capacity/connectionCount, time.Second-m.roundTrip
+		}
+		m.runLoad(10*time.Second, capacity)
+		m.takeResults()
+		m.runLoad(10*time.Second, capacity)
+		if results := m.takeResults(); results.answerCounts[0] < 10*honestRate*9/10 || results.p99 > time.Second {
+			t.Errorf("beside %d connections the honest client got %d answers, and the p99 is %v, expected 90%% of %d within 1s",
+				connectionCount, results.answerCounts[0], results.p99, 10*honestRate)
+		}
+	}
+}
+
+func TestSaturatedClientWithAnUnderstatedRoundTripCausesNoRefusal(t *testing.T) {
+	for _, roundTrip := range []time.Duration{30 * time.Millisecond, 250 * time.Millisecond} {
+		m := newQueueModel(2)
+		m.roundTrip, m.baseLatency = roundTrip, roundTrip+100*time.Millisecond
+		faulty := m.clients[1]
+		faulty.holdsSubmissions, faulty.roundTripError = true, time.Millisecond-roundTrip
+		m.clients[0].rates[classWrite], faulty.rates[classWrite] = 12_000, 100
+		m.runLoad(20*time.Second, 45_000)
+		requireNoRefusal(t, m, m.baseLatency+100*time.Millisecond, int(roundTrip.Milliseconds()))
+	}
+}
+
 func TestClientBelowItsShareIsNotRefusedDuringAnOverload(t *testing.T) {
 	for _, rate := range []int{100, 12_000} {
 		m := newQueueModel(2)

@@ -100,7 +100,7 @@ func (c *Client) computeSlowStartLimit(now time.Time) float64 {
 	if max(c.getQueueingDelay(now), c.estimateCommitQueueing(now)) > saturationDelay {
 		return 0
 	}
-	stallTime := max(minStallTime, commitRoundTripCount*c.demand.RoundTrip, growthFactor*c.latencies.commitWait)
+	stallTime := max(minStallTime, commitRoundTripCount*c.getRoundTrip(), growthFactor*c.latencies.commitWait)
 	commitWait := min(c.getOpenCommitWait(now), stallTime, maxCommitTime)
 	if c.latencies.commitWait <= maxCommitTime {
 		// Envelopes come in bursts, so the oldest one can be young.
@@ -108,12 +108,18 @@ func (c *Client) computeSlowStartLimit(now time.Time) float64 {
 	}
 	rate := max(c.share*initialRate, growthFactor*c.throughput.getRate(now))
 	// The grant must last until the next pong, which takes a second round trip.
-	return rate * (c.window.envelopeGap + commitWait + 2*c.demand.RoundTrip).Seconds()
+	return rate * (c.window.envelopeGap + commitWait + 2*c.getRoundTrip()).Seconds()
+}
+
+// getRoundTrip returns the stated round trip, but at most that of any saturated client. The party cannot verify
+// the value, and a client that overstated it would keep that much more work in the queue, at the expense of the others.
+func (c *Client) getRoundTrip() time.Duration {
+	return min(c.demand.RoundTrip, c.window.roundTripLimit)
 }
 
 // getBaseLatency returns the time for which the client's calls are in flight without any queue.
 func (c *Client) getBaseLatency() time.Duration {
-	return c.window.envelopeGap + c.demand.RoundTrip + c.latencies.lastingCommitTime
+	return c.window.envelopeGap + c.getRoundTrip() + c.latencies.lastingCommitTime
 }
 
 // computeCommitTime returns the part of commitWait that is no queueing delay.

@@ -13,7 +13,8 @@
 // part of the window that its own throughput needs, with about half of that delay. The rest is divided
 // max-min fairly among the submitters, and then among their clients. As in FAST TCP, the
 // rates of the clients that exhaust their grants converge to the proportions of that division.
-// A client that is slow, or that never releases a submission, lowers only its own throughput.
+// A client that is slow, or that never releases a submission, lowers only its own throughput, unless
+// another client's round trip exceeds its own by more than about 250 ms (see Client.getRoundTrip).
 //
 // A throughput that has not been measured yet must be assumed. So while a client meets no queue it is in slow
 // start, and is granted the credits for twice its throughput or for its part of initialRate. No window is below minWindow.

@@ -80,7 +80,7 @@ func (t *Ticket) getCommitWait(now time.Time) time.Duration {
 }
 
 func (t *Ticket) getQueueingDelay(now time.Time) time.Duration {
-	return now.Sub(t.openedAt) - t.client.demand.RoundTrip - t.client.computeCommitTime(now, t.getCommitWait(now))
+	return now.Sub(t.openedAt) - t.client.getRoundTrip() - t.client.computeCommitTime(now, t.getCommitWait(now))
 }
 
 // Close ends the submission. isDelivered means that the client has its answers. They may be

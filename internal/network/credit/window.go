@@ -1,6 +1,7 @@
 package credit
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -17,7 +18,8 @@ const (
 	// maxCommitTime is the promised latency. A longer commit time counts as queueing delay,
 	// which bounds the window if ordering itself is the bottleneck.
 	maxCommitTime = 2 * time.Second
-	// demandFactor leaves a client room to grow until its next ping is answered.
+	// A client demands demandFactor times the cost that its own limit does not cover, which leaves it room to grow until
+	// its next ping is answered. The factor omits the covered cost, or steady clients would hold the credits that a new one needs.
 	demandFactor = 2
 	// divisionInterval bounds the rate of divisions, each of which visits all clients.
 	divisionInterval = 10 * time.Millisecond
@@ -50,6 +52,8 @@ type Window struct {
 	// busyCount clients have a demand, and saturatedCount of those are saturated.
 	busyCount, saturatedCount int
 	envelopeGap               time.Duration
+	// roundTripLimit is the least round trip that a saturated client states, or else maxRoundTrip.
+	roundTripLimit time.Duration
 	// matchedCost is the least grant. It is 0 while all busy clients state their demands.
 	matchedCost float64
 }
@@ -126,7 +130,7 @@ func (w *Window) divideCredits(now time.Time) {
 	for _, clients := range w.submitters {
 		group := clientGroup{clients: clients, demands: make([]float64, len(clients))}
 		for i, client := range clients {
-			group.demands[i] = max(demandFactor*client.getDemandedCost()-client.computeOwnLimit(now), 0)
+			group.demands[i] = demandFactor * max(client.getDemandedCost()-client.computeOwnLimit(now), 0)
 			group.totalDemand += group.demands[i]
 		}
 		groups, submitterDemands = append(groups, group), append(submitterDemands, group.totalDemand)
@@ -149,6 +153,7 @@ type clientGroup struct {
 
 func (w *Window) countClients(now time.Time) {
 	w.busyCount, w.saturatedCount = 0, 0
+	roundTripLimit := maxRoundTrip
 	for _, clients := range w.submitters {
 		for _, client := range clients {
 			isBusy := client.getDemandedCost() >= 1
@@ -158,9 +163,12 @@ func (w *Window) countClients(now time.Time) {
 			}
 			if client.isCountedAsSaturated {
 				w.saturatedCount++
+				// A client that states no round trip has the value 0.
+				roundTripLimit = min(roundTripLimit, cmp.Or(client.demand.RoundTrip, maxRoundTrip))
 			}
 		}
 	}
+	w.roundTripLimit = roundTripLimit
 }
 
 // divideFairly returns the max-min fair shares of total. What exceeds all demands is divided

@@ -85,6 +85,18 @@ func TestQuickCommitsOfLargeEnvelopesAreNoSaturation(t *testing.T) {
 	if grant := client.ComputeGrant(now, demand); grant.IsSaturated {
 		t.Errorf("got %+v at a latency of 160 ms, expected no saturation", grant)
 	}
+	large := client.window.AddClient("other").OpenTicket(now, 10_000, 0)
+	large.MarkSubmitted(now, times.intake)
+	large.MarkCommitted(now, 0)
+	large.Close(now, true)
+	if grant := client.ComputeGrant(now, demand); grant.IsSaturated {
+		t.Errorf("got %+v after a delivery of 10,000 requests, expected no saturation", grant)
+	}
+	// The same link delay and intake time are a saturation if the commit wait confirms them.
+	times.commit, client = 700*ms, new(Window).AddClient("backend")
+	if grant := client.ComputeGrant(runSubmissions(client, times), demand); !grant.IsSaturated {
+		t.Errorf("got %+v at a commit wait of 700 ms, expected saturation", grant)
+	}
 }
 
 func TestClientsThatStartTogetherShareOneWindow(t *testing.T) {
