@@ -77,7 +77,8 @@ The rows for AVX-512 and 10 Mbit/s are of the last variants before the commit. S
 
 **A larger cluster's overload is slower too.** One client offered 60,000/s to a cluster on four shared cores. In six alternating runs the accepted p99 was 1.21 to 1.56 s, against 0.98 to 1.22 s with the earlier window, and [eight cores](goodput.md) show more.
 The likely cause is that the rate follows the peak of its samples until the queueing delay exceeds its target. Taking their mean from `saturationDelay` on gave 1.11 to 1.30 s in three runs, and passes the model.
-I did not adopt it: with a mean, one early variant refused calls under packet loss again, and this one was not run there. A `toleratedCommitTime` of 300 ms gave 1.14 to 1.22 s, but fails the test of slow disks on busy cores.
+I did not adopt it: with a mean, one early variant refused calls under packet loss again, and this one was not run there.
+Since the [change of the demands](bugs/gateway-refused-beside-many-clients.md) it fails the model: a gateway that starts with 400 clients has 486 refusals. The model's test of packet loss passes with it. A `toleratedCommitTime` of 300 ms gave 1.14 to 1.22 s, but fails the test of slow disks on busy cores.
 
 On 32 shared cores whose host withheld 4 to 18% of the CPU time, the first commit of this rule alternated three times with the earlier one, at 12,000/s. 120 clients had worst windows of 457 and 709 ms and once 17,698 misses, against 453 to 1,465 ms.
 They cost the servers 852 to 882 µs a signature, against 693 to 796. 400 clients had 58, 22,987 and 68,095 misses, against 0, 14,498 and 20,388. This rule had the worse host in each pair, but the shorter gap does cost CPU time.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/network/credit"
+	"github.com/purlane/custody/test/suite"
 )
 
 // measureColdStart returns the p99 of the first second of one client's load, at 80% of the capacity.
@@ -69,4 +70,24 @@ func TestGatewayStartsBesideManyClientsOfItsSubmitterWithoutRefusal(t *testing.T
 		m.runLoad(5*time.Second, capacity)
 		requireNoRefusal(t, m, 2*time.Second-1, int(startDelay.Seconds()))
 	}
+}
+
+func TestGatewayStartsWithManyClientsNearCapacityWithoutRefusal(t *testing.T) {
+	const clientRate, gatewayRate, capacity = 88_000, 3000, 125_000
+	m := newManyClientModel(capacity)
+	m.setWriteRate(clientRate)
+	m.addClient("submitter-0").rates[classWrite] = gatewayRate
+	m.runLoad(5*time.Second, capacity)
+	expectRefusal(t, m, suite.KnownBug{Name: "gateway-starts-with-many-clients"})
+}
+
+// expectRefusal takes the results of the writes, and expects a refusal for as long as bug is open.
+func expectRefusal(t *testing.T, m *queueModel, bug suite.KnownBug) {
+	t.Helper()
+	suite.ExpectFailure(t, bug, func() error {
+		if count := m.takeResults().refusalCount; count > 0 {
+			return fmt.Errorf("got %d refusals, expected none", count)
+		}
+		return nil
+	})
 }

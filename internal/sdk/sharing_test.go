@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/network/credit"
+	"github.com/purlane/custody/test/suite"
 )
 
 func TestOverloadBySeveralClientsKeepsGoodputAndBoundsLatencyFromItsOnset(t *testing.T) {
@@ -188,16 +189,26 @@ func TestSubmitterGainsNothingFromAnOverstatedRoundTrip(t *testing.T) {
 	}
 }
 
+// runBesideSaturatedClient runs an honest load beside a client that states a round trip of 1 ms and releases no submission.
+func runBesideSaturatedClient(roundTrip time.Duration) *queueModel {
+	m := newQueueModel(2)
+	m.roundTrip, m.baseLatency = roundTrip, roundTrip+100*time.Millisecond
+	faulty := m.clients[1]
+	faulty.holdsSubmissions, faulty.roundTripError = true, time.Millisecond-roundTrip
+	m.clients[0].rates[classWrite], faulty.rates[classWrite] = 12_000, 100
+	m.runLoad(20*time.Second, 45_000)
+	return m
+}
+
 func TestSaturatedClientWithAnUnderstatedRoundTripCausesNoRefusal(t *testing.T) {
 	for _, roundTrip := range []time.Duration{30 * time.Millisecond, 250 * time.Millisecond} {
-		m := newQueueModel(2)
-		m.roundTrip, m.baseLatency = roundTrip, roundTrip+100*time.Millisecond
-		faulty := m.clients[1]
-		faulty.holdsSubmissions, faulty.roundTripError = true, time.Millisecond-roundTrip
-		m.clients[0].rates[classWrite], faulty.rates[classWrite] = 12_000, 100
-		m.runLoad(20*time.Second, 45_000)
+		m := runBesideSaturatedClient(roundTrip)
 		requireNoRefusal(t, m, m.baseLatency+100*time.Millisecond, int(roundTrip.Milliseconds()))
 	}
+}
+
+func TestDistantClientIsNotRefusedBesideASaturatedNearOne(t *testing.T) {
+	expectRefusal(t, runBesideSaturatedClient(400*time.Millisecond), suite.KnownBug{Name: "distant-client-beside-saturated-one"})
 }
 
 func TestClientBelowItsShareIsNotRefusedDuringAnOverload(t *testing.T) {

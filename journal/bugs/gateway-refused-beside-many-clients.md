@@ -15,7 +15,6 @@ A division in two passes, first of the uncovered costs and then of the room for 
 
 **Cost.** None was found. Beside an overload by 4 to 64 connections, a client at 80% of its share had 1,772 refused calls in ten runs, against 2,557.
 
-**Limit.** If all 401 start in the same instant, the others need the shared credits too. The gateway then still had 457 to 698 refusals in three of eight settings, against 430 to 1,962 in seven.
-Those three had a capacity of 125,000/s, or 250 ms of signing delay.
+**Limit.** A start in the same instant can [still be refused](gateway-starts-with-many-clients.md) at a lower capacity or with more delay.
 
 **Test.** `TestGatewayStartsBesideManyClientsOfItsSubmitterWithoutRefusal`.

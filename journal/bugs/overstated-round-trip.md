@@ -14,6 +14,6 @@ With commits of 1 s it gets about 7,000 instead of 2,000. Clients with equal rou
 A round trip that the party measures itself was not built. A client can lengthen any such measurement by delaying its pings or its first releases.
 
 **Cost.** Beside a saturated client that is nearer, or says so, a distant client's additional round trip counts as queueing. One that states 1 ms and keeps its submissions open causes no refusal at a round trip of 250 ms.
-**At 400 ms it cuts an honest client from 12,000/s to about 4,400/s**, which it could not do before. The earlier weakness applied at every distance.
+At 400 ms it [slows an honest client](distant-client-beside-saturated-one.md), which it could not do before. The earlier weakness applied at every distance.
 
 **Test.** `TestSubmitterGainsNothingFromAnOverstatedRoundTrip`, and `TestSaturatedClientWithAnUnderstatedRoundTripCausesNoRefusal` for the cost.
