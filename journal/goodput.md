@@ -124,3 +124,35 @@ The curve arithmetic takes over three times its floor. A factor of 1.5 is the mu
 `archsimd` lacks the 52-bit multiply-add in Go 1.26 and 1.27. No remaining step that I found is worth more than 1%, except in the index of a longer log, and the goal needs 13%.
 
 A single private payout costs the gateway about 165 µs. Of those, `net/http` with its system calls takes about 60, the SDK 45, reading and checking the payout 25, and the scheduler and collector 25.
+
+## A later pass
+
+A new saturated profile was as flat: outside `crypto` and the system calls, no function had more than 5% of a replica's time. The pass improved [lookups](lookup-cpu-time.md#restart-points-and-a-faster-skip) and striped connections, and **not the goodput**.
+
+**`custody dev --rtt` never uses stripes**, because its proxies leave the kernel's round trip short. So the profiles above omit the `getsockopt` before each write to a stripe, which woke the runtime's monitor thread as `directConn` avoids.
+It is now a raw system call. `perf` is refused inside the namespace of `test/packetnet`, so the table has only CPU time: µs a signature at 12,000/s on the emulated reference network, in alternating runs. The signers' code is the same, and shows the host's noise.
+
+| | Replicas | Signers | Replicas over signers |
+|---|---|---|---|
+| before | 160, 160, 152 | 50.0, 49.2, 49.2 | 3.20, 3.24, 3.09 |
+| **raw `getsockopt`** | 152, 143, 142 | 50.0, 47.1, 47.5 | 3.03, 3.04, 2.98 |
+| also one goroutine for each stripe, in place of one for each chunk | 161, 160, 147 | 53.5, 51.1, 46.7 | 3.01, 3.14, 3.15 |
+
+So the raw call saves about 5% of a replica's time, which is near the noise. These gained nothing, and were not kept:
+
+- **The goroutine for each stripe**, in the last row. It was meant to save the growth of a new stack inside TLS.
+- **Pooling the filters' builders.** Building filters is half of the index's CPU time, and a used builder took 31 to 50 ns a key against 49 to 93. But `BenchmarkBackfill` with 4 million pairs took 516, 479 and 559 ns a pair against 520, 423 and 497.
+- **`GOMAXPROCS=2`** at 12,000/s. The replicas took 117 and 114 µs against 108 and 110, although the scheduler and its monitor are 18% of their time.
+- **Merging four runs in place of two** was only calculated: a quarter fewer filter builds, and half as many runs again for each query.
+
+These are the last alternating runs against `9c60989`, with AVX-512 on eight cores and a load average of 16 to 260.
+
+| | `9c60989` | `a80ecb28` | Ratio of medians | Goal |
+|---|---|---|--:|--:|
+| goodput, thousands a second | 48.0, 49.5, 53.1 | 81.7, 76.9, 79.6 | **1.61** | 2 |
+| µs of those | 167, 159, 143 | 98, 98, 97 | 0.62 | |
+| µs at 12,000/s | 266, 280, 281 | 186, 209, 211 | **0.75** | 0.6 |
+| the p99 of those, ms | 139, 136, 179 | 146, 172, 171 | +32 | +20 |
+
+All are worse than the earlier results. Other work started during the last two pairs at 12,000/s, and the first pair has 0.70 and +7 ms.
+To look for a regression, `1b91a1d5` and this build then ran at the same time on the same cores, at 12,000/s. They took 191, 176 and 181 µs, and 191, 179 and 175. The host was overloaded in the last two of those. Their goodputs were not compared.

@@ -56,6 +56,31 @@ A recent retry saves the hashing and storing of an entry. It pays about as much 
 | Option | Why not |
 |---|---|
 | Store each message's bit offset in its leaf. | It would remove 47% of the replicas' time for a scattered lookup, and still leave the cost of a scattered retry. Every entry would take two more bytes for ever, and the log's canonical encoding would depend on the frame. Not built. |
-| Keep restart points of envelopes in memory. | It helps only a log that is as small as the benchmark's. Not built. |
+| Keep restart points of envelopes in memory. | It helps only an envelope that is read again. It was [built later](#restart-points-and-a-faster-skip). |
 | Keep the files of chunks open. | In a long log each read is in another file, and the archiver deletes files. Not built. |
 | Let the SDK cache receipts. | It would answer a benchmark's retries, but not those whose first answer was lost. Not built. |
+
+## Restart points and a faster skip
+
+In a profile of scattered lookups with AVX-512, decoding took 24% of the replicas' time and reading whole blocks 7%. Each pair of figures is from three alternating runs on a busy host.
+The first two rows read one message of an envelope of 2,048 in `BenchmarkScatteredOpenings`.
+
+| Change | Case | Before, µs | After, µs |
+|---|---|---|---|
+| A replica caches the position of every 32nd request of up to 16,384 envelopes, and reads only the bytes between two of them. | the envelope was read before | 386, 356, 391 | 20, 21, 20 |
+| `SkipText` has one table, whose steps also cover digits, runs, escapes and the end. | the first read of the envelope | 354, 369, 371 | 303, 275, 266 |
+| A segment is opened with `O_NONBLOCK`, which saves four calls of `fcntl`. | `Table.Read` of 1,500 bytes | 10.0, 10.0, 9.9 | 8.7, 8.5, 8.7 |
+
+A partial read cannot verify the record's checksum. So each message is compared with the commitment of its entry, and after any difference the whole block is read as before. A stale or colliding index therefore costs only time.
+Corruption elsewhere in such a block is left to the scrubber. The indexes take up to 11 MiB. By themselves they made a first read 3% slower (355 to 361 µs before), and about 11% in runs with fewer iterations.
+
+**The first change does nothing for uniform lookups in a long log**, where no envelope is read twice. The cache covers at most 33 million payouts, and the next table's 300,000 all fit. The other two changes apply at any size.
+
+| µs in all processes, at 3,000/s on eight cores, with a load average of 220 to 420 | Runs | Median over that of new payouts |
+|---|---|--:|
+| new payouts | 542, 540, 571 | |
+| scattered retries | 733, 698, 719 | 1.33 |
+| scattered lookups before | 1,009, 938, 910 | 1.73 |
+| scattered lookups after | 763, 797, 810 | 1.47 |
+
+**The goal is still missed.** A lookup now costs 11% more than a retry. Both pay for a chunk at each of seven replicas, which is a fifth of their time: eight system calls, decompression, a digest and 31 hashes.
