@@ -144,6 +144,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [The whole service on real networks](real-networks.md)
 - [Measuring CometBFT and Tessera](peers.md)
 - [Rehearsing an evening cutoff](rehearsal.md)
+- [A file of ten million payouts](large-files.md)
 - [Rehearsing 100,000 private payouts a second](target-rehearsal.md)
 
 ## Reviews

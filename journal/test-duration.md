@@ -187,3 +187,7 @@ A full run on a host with a load average of 90 had these, both caused by speed w
   We infer that the party still had that one. The step with the lost object depends on an empty cache too, so both now precede the audit. Their assertions are unchanged.
 - `TestLongHistory` requires a Byzantine party to send a false range, and none was asked for one. Blocks are now fetched earlier, which probably exposes both parties first.
   The first sync is unchanged, and is now repeated until a false range was sent. One of eight runs needed a repeat.
+
+## On an idle machine
+
+At `a98db21f`, three concurrent runs of `go test -count=1 ./...` on two cores each took **404, 408 and 410 s**, with a warm build cache and AVX2. Other cores of that machine ran benchmarks for the first two minutes. The goal is 300 s.
