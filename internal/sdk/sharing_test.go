@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -31,6 +32,20 @@ func TestOverloadOfAVerySmallClusterKeepsPromisedLatency(t *testing.T) {
 			requireGoodput(t, m, 15*capacity, 2*time.Second-1, clientCount, factor)
 		}
 	}
+}
+
+// The commit time and the intake duration are those of fourteen servers on one core (see journal/credits.md).
+func TestOverloadOfOneCoreKeepsPromisedLatencyFromItsOnset(t *testing.T) {
+	const rate, capacity, promisedP99 = 24_000, 2500, 2 * time.Second
+	m := newQueueModel(4)
+	m.envelopeCost, m.baseLatency, m.intakeDuration = credit.EnvelopeCost, 1300*time.Millisecond, 60*time.Millisecond
+	m.runWrites(12*time.Second, rate, capacity)
+	suite.ExpectFailure(t, suite.KnownBug{Name: "overload-of-one-core"}, func() error {
+		if p99 := m.takeResults().p99; p99 >= promisedP99 {
+			return fmt.Errorf("the accepted calls have a p99 of %v, expected under %v", p99, promisedP99)
+		}
+		return nil
+	})
 }
 
 // A second onset would let the calls of another overloadDuration queue.
