@@ -61,13 +61,18 @@ func FormatHeadsView(keyIDs []string) StateView {
 	return StateView("heads " + strings.Join(keyIDs, ","))
 }
 
+// FormatProposalsView returns the view of GET /proposals/<size>?from=.
+func FormatProposalsView(firstIndex uint64) StateView {
+	return StateView(fmt.Sprintf("proposals %d", firstIndex))
+}
+
 // FormatDerivedHeadsView returns the view of one page of GET /derived-heads. prefix is valid.
 func FormatDerivedHeadsView(prefix string, firstIndex uint64, offset int) StateView {
 	return StateView(fmt.Sprintf("derived-heads %s %d %d", prefix, firstIndex, offset))
 }
 
-// Statement is one party's PublicState, FullState or heads of keys. It results from all entries below
-// some size. Unless it has heads, it may result from later ones too.
+// Statement is one party's PublicState, FullState, heads of keys or indexes of proposals. It results from all entries
+// below some size. Unless it has heads or indexes, it may result from later ones too.
 type Statement struct {
 	State json.RawMessage `json:"state"`
 	// Signature is made with the party's cosigner key.

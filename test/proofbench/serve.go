@@ -50,6 +50,7 @@ func (fixedSource) GetReport() status.Report                      { return statu
 func (fixedSource) FindKey(string) (logserver.Key, bool)          { return logserver.Key{}, false }
 func (fixedSource) DescribeKeyAccess(string) governance.KeyAccess { return governance.KeyAccess{} }
 func (fixedSource) ListVoids() governance.Voids                   { return governance.Voids{} }
+func (fixedSource) ListProposalIndexes(uint64) []uint64           { return nil }
 func (fixedSource) SignProposalList(uint64) cosign.ProposalList   { return cosign.ProposalList{} }
 func (fixedSource) SignAbsence(uint64, string) cosign.Absence     { return cosign.Absence{} }
 func (fixedSource) SignSummary(uint64) governance.Summary         { return governance.Summary{} }

@@ -73,6 +73,8 @@ func (s *testSource) DescribeKeyAccess(id string) governance.KeyAccess {
 
 func (*testSource) ListVoids() governance.Voids { return governance.Voids{} }
 
+func (*testSource) ListProposalIndexes(uint64) []uint64 { return nil }
+
 func (*testSource) SignProposalList(uint64) cosign.ProposalList { return cosign.ProposalList{} }
 
 func (*testSource) SignAbsence(uint64, string) cosign.Absence { return cosign.Absence{} }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/tlog/cosign"
 	"github.com/purlane/custody/internal/tlog/multiproof"
 )
 
@@ -40,17 +39,23 @@ func (v *view) serveProposalList(request *http.Request, argument string) (respon
 	case governance.FullStateView:
 		return v.serveFullState(size, query.Get("proposal"))
 	}
-	list := v.source.SignProposalList(size)
-	if query.Has("from") {
-		firstIndex, err := parseNumber("from", query.Get("from"))
-		if err != nil {
-			return response{}, err
-		}
-		skippedCount, _ := slices.BinarySearch(list.Indexes, firstIndex)
-		list = cosign.ProposalList{Indexes: list.Indexes[skippedCount:]}
+	if !query.Has("from") {
+		return newJSONResponse(v.source.SignProposalList(size))
 	}
-	return newJSONResponse(list)
+	firstIndex, err := parseNumber("from", query.Get("from"))
+	if err != nil {
+		return response{}, err
+	}
+	indexes := v.source.ListProposalIndexes(size)
+	skippedCount, _ := slices.BinarySearch(indexes, firstIndex)
+	if len(indexes)-skippedCount > maxStatedIndexes {
+		return newJSONResponse(v.source.SignProposalList(size))
+	}
+	return v.encodeStatement(size, governance.FormatProposalsView(firstIndex), indexList{indexes[skippedCount:]})
 }
+
+// maxStatedIndexes fit in maxStateSize. A reader of more gets the whole list.
+const maxStatedIndexes = maxStateSize / 32
 
 // maxStateSize is less than a second of the default bandwidth. Readers replay the proposals of a larger state.
 const maxStateSize = 2 << 20

@@ -77,7 +77,8 @@ type Source interface {
 	IsProposalApplied(digest protocol.Digest) bool
 	DescribeKeyAccess(id string) governance.KeyAccess
 	ListVoids() governance.Voids
-	// SignProposalList returns the list for a size that is at most the published one.
+	// ListProposalIndexes and SignProposalList return the list for a size that is at most the published one.
+	ListProposalIndexes(size uint64) []uint64
 	SignProposalList(size uint64) cosign.ProposalList
 	// SignSummary describes the applied blocks, which include all entries below size.
 	SignSummary(size uint64) governance.Summary

@@ -123,6 +123,8 @@ func (p *phase) DescribeKeyAccess(id string) governance.KeyAccess {
 
 func (p *phase) ListVoids() governance.Voids { return p.machine.ListVoids() }
 
+func (p *phase) ListProposalIndexes(size uint64) []uint64 { return p.machine.ListProposalIndexes(size) }
+
 func (p *phase) SignProposalList(size uint64) cosign.ProposalList {
 	return cosign.SignProposalList(p.configuration.CosignerKey, p.configuration.Membership.Origin, size, p.machine.ListProposalIndexes(size))
 }

@@ -44,9 +44,9 @@ func (c *Client) FetchHeads(ctx context.Context, size uint64, keyIDs []string) [
 	})
 }
 
-// fetchSignedHeads is FetchHeads with each party's signature, so that no proxy can lower a head.
+// FetchSignedHeads is FetchHeads with each party's signature, so that no proxy can lower a head.
 // Parties of the fourth version cannot sign heads.
-func (c *Client) fetchSignedHeads(ctx context.Context, size uint64, keyIDs []string) []Answer[[]uint64] {
+func (c *Client) FetchSignedHeads(ctx context.Context, size uint64, keyIDs []string) []Answer[[]uint64] {
 	path := fmt.Sprintf("/heads/%d?keys=%s&signed", size, strings.Join(keyIDs, ","))
 	return fetchFromAll(ctx, c, func(ctx context.Context, source *party) ([]uint64, error) {
 		heads, err := fetchStatement[indexList](ctx, c, source, path, size, governance.FormatHeadsView(keyIDs))

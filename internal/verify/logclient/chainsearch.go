@@ -118,7 +118,7 @@ func (c *Client) findHeads(ctx context.Context, search *ChainSearch) error {
 		}
 	}
 	for part := range slices.Chunk(keyIDs, protocol.MaxHeadsPerRequest) {
-		answers := c.fetchSignedHeads(ctx, size, part)
+		answers := c.FetchSignedHeads(ctx, size, part)
 		for position, keyID := range part {
 			headIndex, omitters, isAgreed := FindAgreedHead(answers, position)
 			if search.Omitters |= omitters; !isAgreed {

@@ -28,13 +28,10 @@ type LoggedProposal struct {
 
 // VisitProposals calls visit, in log order, with each proposal under checkpoint that took
 // effect at firstIndex or later. It verifies their inclusion, and leaves their approvals to the audit.
-// That none is missing is what three parties say. Their lists need no signature, because a monitor
-// is upgraded before the parties are.
+// That none is missing is what three parties have signed, of which one is honest.
 func (c *Client) VisitProposals(ctx context.Context, checkpoint receipt.Checkpoint, firstIndex uint64, visit func(*LoggedProposal) error) error {
 	answers := fetchFromAll(ctx, c, func(ctx context.Context, source *party) ([]uint64, error) {
-		list, err := fetchWhenPublished[cosign.ProposalList](ctx, c, source, fmt.Sprintf("/proposals/%d?from=%d", checkpoint.Size, firstIndex))
-		// A party of the fourth version ignores the parameter.
-		return slices.DeleteFunc(list.Indexes, func(index uint64) bool { return index < firstIndex }), err
+		return c.fetchLaterProposals(ctx, source, checkpoint.Size, firstIndex)
 	})
 	indexes, err := selectList(c.policy, "proposal", answers, isEqual)
 	if err != nil {
@@ -50,6 +47,31 @@ func (c *Client) VisitProposals(ctx context.Context, checkpoint receipt.Checkpoi
 		}
 		return nil
 	})
+}
+
+// laterProposals is the JSON of GET /proposals/<size>?from=. A party of the fourth version
+// ignores the parameter, and answers with a cosign.ProposalList instead of a Statement.
+type laterProposals struct {
+	governance.Statement
+	Indexes []uint64
+}
+
+// fetchLaterProposals returns the indexes from firstIndex on, if source has signed them for size.
+func (c *Client) fetchLaterProposals(ctx context.Context, source *party, size, firstIndex uint64) ([]uint64, error) {
+	answer, err := fetchWhenPublished[laterProposals](ctx, c, source, fmt.Sprintf("/proposals/%d?from=%d", size, firstIndex))
+	if err != nil {
+		return nil, err
+	}
+	cosignerKey, origin := c.policy.Witnesses[source.witness].Key.PublicKey, c.policy.Log.Name
+	if answer.State != nil && answer.IsSignedBy(cosignerKey, origin, size, governance.FormatProposalsView(firstIndex)) {
+		var list indexList
+		err := json.Unmarshal(answer.State, &list)
+		return list.Indexes, markInvalid(err)
+	}
+	if list := (cosign.ProposalList{Indexes: answer.Indexes, Signature: answer.Signature}); !list.IsSignedBy(cosignerKey, origin, size) {
+		return nil, fmt.Errorf("%w: the proposal list of size %d from index %d lacks the party's signature", ErrInvalid, size, firstIndex)
+	}
+	return slices.DeleteFunc(answer.Indexes, func(index uint64) bool { return index < firstIndex }), nil
 }
 
 // parseLoggedProposal returns nil if the entry at index, which ends run, is an epoch, rules or root entry.
@@ -87,7 +109,7 @@ func isEqual[Value comparable](a, b Value) bool { return a == b }
 
 // fetchWhenPublished waits for source to publish the size in path, which under load is a moment
 // after the first party has.
-func fetchWhenPublished[Statement cosign.ProposalList | cosign.Absence | governance.Summary | governance.Statement | keyPage](ctx context.Context, c *Client, source *party, path string) (statement Statement, err error) {
+func fetchWhenPublished[Statement cosign.ProposalList | cosign.Absence | governance.Summary | governance.Statement | keyPage | laterProposals](ctx context.Context, c *Client, source *party, path string) (statement Statement, err error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	for {

@@ -223,24 +223,19 @@ func (f *keyFollower) waitForLogTasks(ctx context.Context) {
 
 // pollHeads starts a walk for each of keys that is not being read.
 func (f *keyFollower) pollHeads(ctx context.Context, checkpoint receipt.Checkpoint, acceptedAt time.Time, keys []*keyState, reload task) {
-	var keyIDs []string
-	for _, key := range keys {
-		keyIDs = append(keyIDs, key.ID)
-	}
 	// The parties find the heads only for a recent size, so this request cannot wait for the files.
-	answers := f.client.Load().FetchHeads(ctx, checkpoint.Size, keyIDs)
+	queries := f.findHeads(ctx, checkpoint, keys)
 	if !f.waitUntilMatching(ctx, reload) {
 		return
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for position, key := range keys {
-		headIndex, omitters, found := logclient.FindAgreedHead(answers, position)
-		if !found {
-			key.err = fmt.Errorf("fewer than %d parties reported the same head at size %d", protocol.WeakQuorum, checkpoint.Size)
+	for position, query := range queries {
+		key, headIndex := keys[position], query.index
+		if query.err != nil {
+			key.err = query.err
 			continue
 		}
-		f.omitters |= omitters
 		slots := f.recentSlots
 		if headIndex > key.CompleteSize+historyDistance || key.RecheckIndex > historyDistance {
 			slots = f.historySlots
@@ -250,6 +245,10 @@ func (f *keyFollower) pollHeads(ctx context.Context, checkpoint receipt.Checkpoi
 			defer func() { <-slots }()
 			f.mutex.Lock()
 			defer f.mutex.Unlock()
+			key.idleUntil = time.Time{}
+			if headIndex == key.HeadIndex {
+				key.idleUntil = acceptedAt.Add(f.config.getMaxLag() / 2)
+			}
 			if key.err = f.readKey(ctx, key, checkpoint, headIndex); key.err == nil {
 				key.completeAt, key.err = acceptedAt, key.checkReceipts()
 			}

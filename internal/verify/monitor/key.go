@@ -75,6 +75,8 @@ type keyState struct {
 	err error
 	// completeAt is when CompleteSize was the size of the log.
 	completeAt time.Time
+	// idleUntil is when a key whose last walk found no entry needs a signed head again.
+	idleUntil time.Time
 }
 
 // chainWalk is an unfinished traversal from HeadIndex down to the key's previous head.

@@ -285,15 +285,18 @@ func (s viewSource) SignState(size uint64, stateHash [32]byte) []byte {
 func (viewSource) DescribeKeyAccess(string) governance.KeyAccess { return governance.KeyAccess{} }
 func (viewSource) ListVoids() governance.Voids                   { return governance.Voids{} }
 
-func (s viewSource) SignProposalList(size uint64) cosign.ProposalList {
-	var indexes []uint64
+func (s viewSource) ListProposalIndexes(size uint64) (indexes []uint64) {
 	for index := range size {
 		entry, err := s.view.log.Store.ReadEntry(index)
 		if err == nil && (entry[0] == receipt.TypeRules || entry[0] == receipt.TypeEpoch || entry[0] == receipt.TypeRoot || entry[0] == receipt.TypeApprovals && !s.view.HidesProposals) {
 			indexes = append(indexes, index)
 		}
 	}
-	return cosign.SignProposalList(s.view.log.cluster.Secrets(s.party).CosignerKey, s.view.Origin, size, indexes)
+	return indexes
+}
+
+func (s viewSource) SignProposalList(size uint64) cosign.ProposalList {
+	return cosign.SignProposalList(s.view.log.cluster.Secrets(s.party).CosignerKey, s.view.Origin, size, s.ListProposalIndexes(size))
 }
 
 // replayProposals passes over an entry that breaks the rules.
