@@ -62,4 +62,4 @@ The second option is the one to build if the cap must go.
 Both cases need `--expected` together with `--expected-ids`, and a payout whose row appears after its ID has made it known.
 
 - After 100,000 newer payouts of that kind, the row may not be compared. The reference documents this.
-- If the receipt has left the receipts file by then, the monitor reports the payout as unknown, although it once read a matching receipt. I reproduced this. Stored receipts would avoid that alert.
+- If the receipt has left the receipts file by then, the monitor reports the payout as unknown, although it once read a matching receipt. I reproduced this. It was [fixed later](bugs/late-row-after-removed-receipt.md).

@@ -40,6 +40,16 @@ type merchantFiles struct {
 	unterminatedID string
 	// outcomes has the hash of a receipt's message, or the zero value for a cancellation.
 	outcomes map[string]messageHash
+	// retainedOutcomes has hashes from earlier versions of the receipts file. It is replaced, and never modified.
+	retainedOutcomes map[string]messageHash
+}
+
+// getSignedHash returns the hash with which a row is compared, or the zero value without a receipt.
+func (m *merchantFiles) getSignedHash(requestID string) messageHash {
+	if hash, hasOutcome := m.outcomes[requestID]; hasOutcome {
+		return hash
+	}
+	return m.retainedOutcomes[requestID]
 }
 
 type messageHash [sha256.Size]byte
@@ -60,7 +70,7 @@ func (m *merchantFiles) hasPayout(requestID string) bool {
 		return false
 	}
 	if expected, isListed := m.expectedMessages[requestID]; isListed {
-		return signed == expected
+		return m.getSignedHash(requestID) == expected
 	}
 	if m.expectedIDs != nil || m.expectedMessages != nil {
 		return m.expectedIDs[requestID]
@@ -212,6 +222,9 @@ func (f *keyFollower) readReceipts(ctx context.Context) error {
 	}
 	err = cmp.Or(err, firstFailure)
 	f.mutex.Lock()
+	if offset == 0 {
+		f.retainOutcomes()
+	}
 	f.files.outcomes = mergeRecords(f.files.outcomes, outcomes, offset == 0 && err == nil)
 	f.mutex.Unlock()
 	if err == nil {
@@ -231,7 +244,7 @@ func (f *keyFollower) recordOutcome(line *receiptfile.Line, outcomes map[string]
 		defer f.mutex.Unlock()
 		if line.Receipt.LacksInstruction() {
 			// An ID has one message, so an earlier receipt of it says at least as much.
-			hash = cmp.Or(outcomes[requestID], f.files.outcomes[requestID], hash)
+			hash = cmp.Or(outcomes[requestID], f.files.getSignedHash(requestID), hash)
 		}
 		outcomes[requestID] = hash
 		key.addReceipt(line.Receipt.Proof.Index, requestID)

@@ -87,6 +87,8 @@ type keyFollower struct {
 	files   merchantFiles
 	savedAt time.Time
 	saveErr error
+	// savedHashes is the content of outcomes.json.
+	savedHashes map[string]messageHash
 
 	mutex sync.Mutex // guards the fields below and each keyState but its walkTask
 	state savedKeys

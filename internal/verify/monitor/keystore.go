@@ -105,6 +105,6 @@ func (f *keyFollower) saveKeys(directory *stateDirectory) {
 	f.hasUnsavedContradiction.Store(false)
 	if directory != nil && f.emitErr == nil {
 		f.state.Checksum = f.state.computeChecksum()
-		f.saveErr = writeJSON(directory, keysFileName, &f.state)
+		f.saveErr = errors.Join(writeJSON(directory, keysFileName, &f.state), f.saveOutcomes(directory))
 	}
 }

@@ -101,7 +101,7 @@ func (f *keyFollower) isExpected(requestID string, rowHash *[]byte) bool {
 	if f.files.hasRow(requestID) {
 		*rowHash = f.files.getRowHash(requestID)
 	}
-	if signed := f.files.outcomes[requestID]; *rowHash != nil && !bytes.Equal(signed[:], *rowHash) {
+	if signed := f.files.getSignedHash(requestID); *rowHash != nil && !bytes.Equal(signed[:], *rowHash) {
 		return false
 	}
 	return !f.config.hasFiles() || f.files.hasPayout(requestID)

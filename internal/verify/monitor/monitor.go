@@ -91,6 +91,9 @@ func New(config Config) (*Monitor, error) {
 		if err == nil {
 			m.follower, err = newKeyFollower(m.client, config.Keys, state)
 		}
+		if err == nil {
+			err = m.follower.loadOutcomes(m.directory)
+		}
 		if err != nil {
 			return nil, errors.Join(err, m.Close())
 		}
