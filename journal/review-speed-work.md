@@ -45,5 +45,5 @@ In the queue model with a capacity of 20,000/s, an honest client offered 8,000/s
 ## Left as it is
 
 - A monitor's list of proposals, and the heads of its single keys, are unsigned as before. A proxy in front of all parties hid a freeze from it. This was [fixed later](bugs/monitor-trusts-unsigned-lists.md).
-- Only 1,024 of the log API's connections make room for new ones. A reader that holds all the others needs fewer new connections than before to close an honest one.
+- Only 1,024 of the log API's connections make room for new ones. A reader that holds all the others needs fewer new connections than before to close an honest one. This was [fixed later](bugs/few-connections-end-a-request.md) for open requests.
 - A submitter that states a round trip of 1 s leaves an honest one about a tenth of the capacity, instead of half. The party takes that time on trust, and does not count it as queueing. The earlier rule did so too. It was [fixed later](bugs/overstated-round-trip.md).

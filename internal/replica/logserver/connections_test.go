@@ -47,6 +47,7 @@ func TestMostMonitorsKeepTheirConnectionsIfMoreThanTheLimitPollInTurn(t *testing
 				observeState(conns[i], http.StateNew)
 			}
 			observeState(conns[i], http.StateActive)
+			observeState(conns[i], http.StateIdle)
 		}
 		for _, conn := range conns {
 			if !conn.isClosed {
@@ -62,9 +63,30 @@ func TestMostMonitorsKeepTheirConnectionsIfMoreThanTheLimitPollInTurn(t *testing
 	successor := new(fakeConn)
 	observeState(successor, http.StateNew)
 	for range limit {
-		observeState(new(fakeConn), http.StateNew)
+		conn := new(fakeConn)
+		observeState(conn, http.StateNew)
+		observeState(conn, http.StateIdle)
 	}
 	if successor.isClosed {
 		t.Error("the successor of a kept connection was evicted")
+	}
+}
+
+func TestConnectionWithOpenRequestOutlastsLimitMinusOneNewConnections(t *testing.T) {
+	const limit, evictableCount = 16, 2
+	observeState, err := newConnectionLimiter(limit, evictableCount)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for range limit {
+		observeState(new(fakeConn), http.StateNew)
+	}
+	var reader fakeConn
+	observeState(&reader, http.StateNew)
+	observeState(&reader, http.StateActive)
+	for newCount := 1; newCount <= limit; newCount++ {
+		if observeState(new(fakeConn), http.StateNew); reader.isClosed != (newCount == limit) {
+			t.Fatalf("isClosed is %t after %d new connections, expected it to be true from %d on", reader.isClosed, newCount, limit)
+		}
 	}
 }
