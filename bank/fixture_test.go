@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
@@ -39,6 +40,8 @@ type service struct {
 	voids governance.Voids
 	// hidesNamespaces makes FetchNamespace fail.
 	hidesNamespaces bool
+	// signsNoHeads makes the answer of each party to FetchSignedHeads invalid.
+	signsNoHeads bool
 	// leaves holds the hashes of entries.
 	leaves  [][32]byte
 	entries []logclient.ChainEntry
@@ -150,7 +153,10 @@ func (s *service) FindRequest(_ context.Context, requestID string) (*logclient.C
 	return nil, nil
 }
 
-func (s *service) FetchHeads(_ context.Context, size uint64, keyIDs []string) []logclient.Answer[[]uint64] {
+func (s *service) FetchSignedHeads(_ context.Context, size uint64, keyIDs []string) []logclient.Answer[[]uint64] {
+	if s.signsNoHeads {
+		return slices.Repeat([]logclient.Answer[[]uint64]{{Err: logclient.ErrInvalid}}, protocol.PartyCount)
+	}
 	heads := make([]uint64, len(keyIDs))
 	for _, entry := range s.entries[:size] {
 		if position := slices.Index(keyIDs, string(parseEntry(entry).KeyID)); position >= 0 {

@@ -24,7 +24,7 @@ const (
 type publicLog interface {
 	FetchPrefix(ctx context.Context, older, newer receipt.Checkpoint, sources logclient.Sources) (logclient.Prefix, error)
 	FindRequest(ctx context.Context, requestID string) (*logclient.ChainEntry, error)
-	FetchHeads(ctx context.Context, size uint64, keyIDs []string) []logclient.Answer[[]uint64]
+	FetchSignedHeads(ctx context.Context, size uint64, keyIDs []string) []logclient.Answer[[]uint64]
 	FetchNamespace(ctx context.Context, prefix string) (*logclient.Namespace, error)
 	WalkChain(ctx context.Context, chain logclient.ChainRange, visit func([]logclient.ChainEntry) error) error
 	Close()

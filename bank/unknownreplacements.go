@@ -131,14 +131,14 @@ func (s *replacementSearch) searchKeys(keyIDs []string) error {
 	if err != nil {
 		return err
 	}
-	answers := s.log.FetchHeads(s.ctx, checkpoint.Size, keyIDs)
+	answers := s.log.FetchSignedHeads(s.ctx, checkpoint.Size, keyIDs)
 	walks, ctx := errgroup.WithContext(s.ctx)
 	walks.SetLimit(maxOpenChainWalks)
 	for position, keyID := range keyIDs {
 		walks.Go(func() error {
 			headIndex, _, isAgreed := logclient.FindAgreedHead(answers, position)
 			if !isAgreed {
-				return fmt.Errorf("fewer than %d parties reported the same last entry of key %q", protocol.WeakQuorum, keyID)
+				return fmt.Errorf("fewer than %d parties signed the same last entry of key %q, which parties of the fourth version cannot do", protocol.WeakQuorum, keyID)
 			}
 			first := s.oldestByKey[keyID]
 			chain := logclient.ChainRange{Checkpoint: checkpoint, FirstIndex: headIndex, AfterIndex: first.index}

@@ -150,3 +150,14 @@ func TestBatchWithoutQuorumDoesNotDateTheImport(t *testing.T) {
 	b.checkPaidIDs("other")
 	b.checkRunFails(mayReplaceFirst, first)
 }
+
+func TestSearchForImportedReplacementsNeedsSignedHeads(t *testing.T) {
+	s := newService(t)
+	first := s.signPayout("first")
+	b := s.createBank(t, ownBank, ownKeys, "other")
+	s.signsNoHeads = true
+	b.checkRunFails("fewer than 3 parties signed", first)
+	b.checkPaidIDs("")
+	s.signsNoHeads = false
+	b.checkOutcome(first, accepted)
+}

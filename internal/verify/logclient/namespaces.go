@@ -179,7 +179,7 @@ func (c *Client) FindAbsentKeys(ctx context.Context, size uint64, keyIDs []strin
 	for first := 0; first < len(keyIDs); first += protocol.MaxHeadsPerRequest {
 		requests.Go(func() error {
 			part := keyIDs[first:min(first+protocol.MaxHeadsPerRequest, len(keyIDs))]
-			answers := c.FetchHeads(ctx, size, part)
+			answers := c.FetchSignedHeads(ctx, size, part)
 			for position, keyID := range part {
 				// The parties report no head for a key with very many later entries, but they prove it.
 				if headIndex, _, isAgreed := FindAgreedHead(answers, position); isAgreed {
