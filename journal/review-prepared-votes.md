@@ -8,7 +8,7 @@ A model that wrote none of it read the changes to `internal/replica` since d15dd
 |---|---|
 | [Two liars set the leader timeout while an honest peer was briefly silent](bugs/liars-replace-silent-peer-in-sync-delay.md) | fixed |
 | [After an outage, a submitter could keep a party from fetching envelopes](bugs/resend-wait-after-outage.md) | fixed |
-| [Two peers that trickle their responses delay a returning party by 0.9 s](bugs/trickling-peers-delay-return.md) | open |
+| [Two peers that trickle their responses delay a returning party by 0.9 s](bugs/trickling-peers-delay-return.md) | fixed |
 
 ## Consensus
 

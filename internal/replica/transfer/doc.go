@@ -46,7 +46,8 @@
 //
 // A request is hedged, which means that the next peer gets it too, if its peer falls silent or
 // takes maxAgeFactor times the third-lowest estimate. Congestion of the own link raises that
-// estimate, and two faulty peers cannot. A peer that lacks the data says so, and data counts as
+// estimate, and two faulty peers cannot. While it is below defaultLatency, the first two peers of a
+// range share one transfer time at slowLinkRate. A peer that lacks the data says so, and data counts as
 // unavailable only after four peers have answered. A peer that must read its archive answers
 // "pending" at once, so that its bucket delays no later request.
 //

@@ -11,13 +11,14 @@ import (
 // FetchEnvelopes returns the envelopes at a non-empty prefix of locations, which
 // must come from proven blocks. Each envelope matches its digest.
 func (s *Service) FetchEnvelopes(ctx context.Context, locations []protocol.EnvelopeLocation) (envelopes []*protocol.Envelope, err error) {
-	requested := new(wire.EnvelopeRange)
+	requested, decodedBytes := new(wire.EnvelopeRange), 0
 	for _, location := range locations {
 		requested.Heights = append(requested.Heights, location.Height)
 		requested.Positions = append(requested.Positions, uint32(location.Position))
+		decodedBytes += int(location.Size)
 	}
 	request := &wire.StoreRequest{Body: &wire.StoreRequest_Envelopes{Envelopes: requested}}
-	err = s.fetchVerified(ctx, request, 1, func(response *wire.StoreResponse) (completeness, error) {
+	err = s.fetchVerified(ctx, request, 1, decodedBytes, func(response *wire.StoreResponse) (completeness, error) {
 		parsed, err := parseEnvelopes(response.Frames, locations)
 		if err != nil || len(parsed) == 0 {
 			return absent, err

@@ -19,6 +19,8 @@ const (
 	// A peer that trickles bytes is not silent. Its request is hedged at maxAgeFactor
 	// times the usual latency, which congestion of the own link raises too.
 	maxAgeFactor = 3
+	// slowLinkRate is 12 Mbit/s, in bytes a second. It converts the size of a response to its transfer time.
+	slowLinkRate = 1_500_000
 	// An estimate of saturatedDelay above the least round trip may stand for any latency, since maxSample caps its samples.
 	// The own link is then congested, and congestedLatency is assumed: each needless hedge would delay all responses further.
 	saturatedDelay   = maxSample * 2 / 3
@@ -58,6 +60,8 @@ type fetch struct {
 	lastAsked  protocol.PartyID
 	lastSentAt time.Time
 	isHedgeDue bool
+	// transferTime is the part of the response's transfer time at slowLinkRate that no slow peer has used yet.
+	transferTime time.Duration
 	// acceptsPending is true if a peer may answer the request from its archive.
 	acceptsPending bool
 	// polls is indexed by party. A peer whose response was pending stays in waiting, so it is hedged like a slow one.
@@ -65,15 +69,16 @@ type fetch struct {
 }
 
 // fetchVerified sends request to the peerCount best peers, and returns once verify
-// has accepted a response. It hedges a slow request, and keeps that open too.
+// has accepted a response of about responseBytes. It hedges a slow request, and keeps that open too.
 // It returns ErrUnavailable when all connected peers have answered without success, and they
 // are at least four. Fewer are no working cluster, and may be only the faulty ones. Only a request for
 // records waits for the other two. A block that four peers lack is so recent that consensus and the mempool fetch it by digest.
-func (s *Service) fetchVerified(ctx context.Context, request *wire.StoreRequest, peerCount int, verify func(*wire.StoreResponse) (completeness, error)) error {
+func (s *Service) fetchVerified(ctx context.Context, request *wire.StoreRequest, peerCount, responseBytes int, verify func(*wire.StoreResponse) (completeness, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	f := fetch{service: s, frame: transport.Marshal(request), replies: make(chan reply, protocol.PartyCount)}
 	f.acceptsPending = request.GetRecords() != nil && !request.GetRecords().GetLocalOnly()
+	f.transferTime = time.Duration(responseBytes) * time.Second / slowLinkRate
 	defer f.stopPolls()
 	s.probeIdlePeers()
 	timer := time.NewTimer(maxSilence)
@@ -154,6 +159,7 @@ func (f *fetch) sendDueRequests(peerCount int) (time.Duration, <-chan struct{}) 
 				return min(remaining, health.SchedulingMargin), s.connected
 			}
 			s.metrics.hedges.Inc()
+			f.consumeTransferTime(now)
 		}
 		next.sendRequest(now, f.frame, f.replies)
 		f.asked, f.waiting = f.asked.With(party), f.waiting.With(party)
@@ -173,11 +179,28 @@ func (f *fetch) getHedgeDelay(now time.Time, next *peer) time.Duration {
 	if next.getSilence(now) >= silenceTimeout {
 		return maxSilence - age
 	}
-	maxAge := maxAgeFactor * time.Duration(f.waiting.Count()) * s.getUsualLatency(now)
+	latency := s.getUsualLatency(now)
+	maxAge := maxAgeFactor * time.Duration(f.waiting.Count()) * max(latency, defaultLatency)
+	if latency < defaultLatency && f.waiting.Count() <= protocol.MaxFaulty {
+		// The own link is not congested, and all waiting peers may be faulty.
+		maxAge = min(maxAge, s.getResponseTimeout(now)+f.transferTime)
+	}
 	return min(silenceTimeout-silence, maxAge-age)
 }
 
-// getUsualLatency returns the third-lowest estimate of a peer, but at least defaultLatency, or
+// consumeTransferTime subtracts the time by which the last request has exceeded getResponseTimeout,
+// so that two faulty peers in a row delay the fetch by only one transfer time.
+func (f *fetch) consumeTransferTime(now time.Time) {
+	excess := now.Sub(f.lastSentAt) - f.service.getResponseTimeout(now)
+	f.transferTime -= min(max(excess, 0), f.transferTime)
+}
+
+// getResponseTimeout returns the time that a response may take besides its transfer time.
+func (s *Service) getResponseTimeout(now time.Time) time.Duration {
+	return health.SchedulingMargin + maxAgeFactor*s.getUsualLatency(now)
+}
+
+// getUsualLatency returns the third-lowest estimate of a peer, or
 // congestedLatency. Two faulty peers and one that lacks the data cannot raise it.
 func (s *Service) getUsualLatency(now time.Time) time.Duration {
 	latencies := make([]time.Duration, 0, len(s.peers))
@@ -193,7 +216,7 @@ func (s *Service) getUsualLatency(now time.Time) time.Duration {
 	if latencies[protocol.MaxFaulty]-s.getPathRoundTrip() >= saturatedDelay {
 		return congestedLatency
 	}
-	return max(latencies[protocol.MaxFaulty], defaultLatency)
+	return latencies[protocol.MaxFaulty]
 }
 
 // getSilenceTimeout follows the fastest peer, and so any congestion of the own link.

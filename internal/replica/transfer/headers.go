@@ -80,7 +80,7 @@ func (r *HeaderReader) findAnchor(height uint64) anchor {
 // small and every other request of a catch-up waits for them.
 func (r *HeaderReader) fetchRange(ctx context.Context, requested *wire.HeaderRange, prove func([]protocol.FinalizedBlock) error) (proven []protocol.FinalizedBlock, err error) {
 	request := &wire.StoreRequest{Body: &wire.StoreRequest_Headers{Headers: requested}}
-	err = r.service.fetchVerified(ctx, request, protocol.WeakQuorum, func(response *wire.StoreResponse) (completeness, error) {
+	err = r.service.fetchVerified(ctx, request, protocol.WeakQuorum, maxResponseBytes, func(response *wire.StoreResponse) (completeness, error) {
 		blocks, byteCount, err := parseHeaders(response.Headers)
 		if err != nil || len(blocks) == 0 {
 			return notStored, err

@@ -8,7 +8,6 @@ import (
 	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/test/suite"
 )
 
 // computeRangeDuration returns the time until four honest peers have answered in turn, if two faulty ones rank
@@ -41,8 +40,51 @@ func TestTwoFaultyPeersDelayARangeByAtMostSevenGracePeriods(t *testing.T) {
 		}
 		return nil
 	}
-	if err := checkDuration(false); err != nil {
-		t.Error(err)
+	for _, isTrickling := range []bool{false, true} {
+		if err := checkDuration(isTrickling); err != nil {
+			t.Error(err)
+		}
 	}
-	suite.ExpectFailure(t, suite.KnownBug{Name: "trickling-peers-delay-return"}, func() error { return checkDuration(true) })
+}
+
+// Each peer that is asked sends bytes and never completes its response. The others answer in roundTrip.
+func TestHedgesAllowOneTransferTimeForTwoFaultyPeers(t *testing.T) {
+	const (
+		roundTrip       = 30 * time.Millisecond
+		responseTimeout = health.SchedulingMargin + maxAgeFactor*roundTrip
+		maxAge          = maxAgeFactor * defaultLatency
+	)
+	for transferTime, expectedAges := range map[time.Duration][]time.Duration{
+		0:                      {responseTimeout, responseTimeout, 3 * maxAge},
+		175 * time.Millisecond: {responseTimeout + 175*time.Millisecond, responseTimeout, 3 * maxAge},
+		3 * time.Second:        {maxAge, 2 * maxAge, 3 * maxAge},
+	} {
+		service, now := New(discardLogger, nil), time.Now()
+		for party := protocol.PartyID(1); party < protocol.PartyCount; party++ {
+			service.peers[party] = peer{conn: new(transport.Conn), latency: roundTrip, leastRoundTrip: roundTrip, measuredAt: now}
+		}
+		f := fetch{service: service, transferTime: transferTime}
+		for i, expectedAge := range expectedAges {
+			f.waiting = f.waiting.With(protocol.PartyID(i + 1))
+			// At this age, the remaining delay is below the silence timeout.
+			f.lastSentAt = now.Add(time.Millisecond - expectedAge)
+			if delay := f.getHedgeDelay(now, &service.peers[i+2]); delay != time.Millisecond {
+				t.Errorf("with transferTime %s, hedge %d is due in %s, expected 1ms and so an age of %s", transferTime, i+1, delay, expectedAge)
+			}
+			f.lastSentAt = now.Add(-expectedAge)
+			f.consumeTransferTime(now)
+		}
+	}
+}
+
+func TestCongestedLinkKeepsTheLongerSecondHedgeDelay(t *testing.T) {
+	const latency = 150 * time.Millisecond
+	service, now := New(discardLogger, nil), time.Now()
+	for party := protocol.PartyID(1); party < protocol.PartyCount; party++ {
+		service.peers[party] = peer{conn: new(transport.Conn), latency: latency, leastRoundTrip: 30 * time.Millisecond, measuredAt: now}
+	}
+	f := fetch{service: service, waiting: protocol.PartySet(0).With(1).With(2), lastSentAt: now.Add(time.Millisecond - 2*maxAgeFactor*latency)}
+	if delay := f.getHedgeDelay(now, &service.peers[3]); delay != time.Millisecond {
+		t.Errorf("the second hedge is due in %s, expected 1ms", delay)
+	}
 }

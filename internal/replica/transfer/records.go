@@ -42,7 +42,7 @@ func (s *Service) FetchRecords(ctx context.Context, requested storage.RecordRang
 		}
 		request.GetRecords().ByteLimit = uint32(byteLimit)
 	}
-	err = s.fetchVerified(ctx, request, 1, func(response *wire.StoreResponse) (completeness, error) {
+	err = s.fetchVerified(ctx, request, 1, maxResponseBytes, func(response *wire.StoreResponse) (completeness, error) {
 		records, err := getRecords(response, requested)
 		if err != nil || len(records) == 0 {
 			return absent, err
