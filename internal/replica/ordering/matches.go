@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/purlane/custody/internal/network/transport"
@@ -36,10 +37,36 @@ const (
 type matchQueue struct {
 	messages chan []matches.Query
 	searches chan matches.Query
+	// waiting has each matches.Query in messages as a key.
+	waiting *sync.Map
 }
 
 func newMatchQueue() matchQueue {
-	return matchQueue{make(chan []matches.Query, maxQueuedMatchMessages), make(chan matches.Query, maxQueuedSearches)}
+	return matchQueue{make(chan []matches.Query, maxQueuedMatchMessages), make(chan matches.Query, maxQueuedSearches), new(sync.Map)}
+}
+
+// addQueries omits the queries that are still waiting. A joiner repeats all its open queries after
+// a timeout, and at a slow peer those repetitions would otherwise take the time of the first answers.
+func (q matchQueue) addQueries(queries []matches.Query) {
+	queries = slices.DeleteFunc(queries, func(query matches.Query) bool {
+		_, isWaiting := q.waiting.LoadOrStore(query, nil)
+		return isWaiting
+	})
+	if len(queries) == 0 {
+		return
+	}
+	select {
+	case q.messages <- queries:
+	default:
+		q.releaseQueries(queries)
+	}
+}
+
+// releaseQueries is called for queries that have left messages, before they are answered.
+func (q matchQueue) releaseQueries(queries []matches.Query) {
+	for _, query := range queries {
+		q.waiting.Delete(query)
+	}
 }
 
 func decodeAll[Encoded, Decoded any](encoded []Encoded, decode func(Encoded) (Decoded, error)) (decoded []Decoded, err error) {
@@ -61,12 +88,7 @@ func (h *Host) handleMatches(peer protocol.PartyID, control *wire.Control) error
 	if err := cmp.Or(queryErr, answerErr); err != nil {
 		return err
 	}
-	if len(queries) > 0 {
-		select {
-		case h.matchQueues[peer].messages <- queries:
-		default:
-		}
-	}
+	h.matchQueues[peer].addQueries(queries)
 	if len(answers) > 0 {
 		h.postEvent(func(time.Time) {
 			for _, answer := range answers {
@@ -110,6 +132,7 @@ func (h *Host) answerMatchQueries(ctx context.Context, peer protocol.PartyID) {
 			return
 		case queries = <-queue.messages:
 		}
+		queue.releaseQueries(queries)
 		var answers []matches.Answer
 		for i, prepared := range h.locateEnvelopes(queries) {
 			query, startedAt := queries[i], time.Now()
