@@ -8,4 +8,27 @@ Status: open. Rank 2.
 At `a98db21f`, on an idle machine with AVX2, the highest p99 of the accepted calls was 1,974, 1,860 and 2,159 ms. The promise is under 2 s.
 The same change raised the accepted p99 of larger overloads from 1.0 to 1.2 s to 1.2 to 1.55 s.
 
-**Test.** `TestOverloadOfOneCoreKeepsPromisedLatencyFromItsOnset`, in the queue model.
+On an idle machine of 32 cores with AVX2, with four such clusters side by side, 6 of 24 runs exceeded 2 s. The range was 1,509 to 2,635 ms, at 2,200 to 3,900 receipts a second.
+
+**Where the slow calls are.** The report's series cannot say, because every second has refusals. So the clients of those 24 runs logged each admission and each answer, which were matched in order. The latencies below are therefore approximate.
+
+| Calls | Highest latency of a run, s | Runs in which they were the slowest |
+|---|---|--:|
+| The 2,000 to 3,100 requests of the first 250 ms | 0.7 to 2.2 | 5 |
+| Those that waited for admission for 0.3 to 0.8 s, in 14 runs | 1.3 to 2.0 | 4 |
+| All others | 1.5 to 2.6 | 15 |
+
+**Causes.** The first guess was the slow start's `initialRate` × `minStallTime`, which is 9,300 credits. That was wrong: the wait for processors ends slow start early, and little more than `minWindow` enters.
+
+- On the slowest hosts `minWindow` alone takes about 2 s in the first round. Packet loss [needs that floor](../credit-rule.md#the-sweep).
+- A party reports saturation only after `toleratedCommitTime` and `saturationDelay`. A client takes the calls that queued until then for the backlog of a stall, and admits the oldest first.
+- In the steady overload the grants vary between the floor of 624 and about 1,100 for each client, and the latency peaks in any second. The likely reason is that the estimate of a commit's queueing is too low at times, so the base latency rises.
+
+**Tried.** Each variant alternated with the unchanged rule, in 12 runs each. Neither has a clear margin, so neither was adopted.
+
+| Variant | Highest accepted p99, ms | The unchanged rule, ms | Remark |
+|---|---|---|---|
+| Before its first delivery, a client is saturated as soon as the estimated queueing ends its slow start. | 1,602 to 1,994 | 1,787 to 2,635; five over 2 s | It passes the model. Calls still waited for up to 740 ms, and the steady peaks remained. |
+| The lasting commit time does not rise while the queueing delay exceeds `targetDelay`. | 1,494 to 1,994 | 1,509 to 2,096; one over 2 s | The median did not fall. It fails three tests of the model and one of the window. |
+
+**Test.** `TestOverloadOfOneCoreKeepsPromisedLatencyFromItsOnset`, in the queue model, has a p99 of 2.36 s. It shows only the onset: the model's commit time is constant, so it has no steady peaks. A fix must also be measured on real processes.
