@@ -15,7 +15,7 @@ On an idle machine of 32 cores with AVX2, with four such clusters side by side, 
 | Calls | Highest latency of a run, s | Runs in which they were the slowest |
 |---|---|--:|
 | The 2,000 to 3,100 requests of the first 250 ms | 0.7 to 2.2 | 5 |
-| Those that waited for admission for 0.3 to 0.8 s, in 14 runs | 1.3 to 2.0 | 4 |
+| Those that waited for admission for 0.3 to 0.8 s, in 13 runs | 1.3 to 2.0 | 4 |
 | All others | 1.5 to 2.6 | 15 |
 
 **Causes.** The first guess was the slow start's `initialRate` × `minStallTime`, which is 9,300 credits. That was wrong: the wait for processors ends slow start early, and little more than `minWindow` enters.
