@@ -120,7 +120,7 @@ Another model judged the tests that changed after d15ddeb. No seed of an existin
 | Change | Verdict |
 |---|---|
 | Three tests of the ranges' deadlines became `TestRangeIsFetchedByDigestOnlyAfterItsReturn` and `TestRangeThatFourPeersLackDoesNotWaitForSilentOnes`. | **Weaker.** Nothing asserted the time until a range returns. `TestTwoFaultyPeersDelayARangeByAtMostSevenGracePeriods` restores the limit of 1 s for silent peers, and shows [a bug](bugs/trickling-peers-delay-return.md) for trickling ones. |
-| The two tests `TestCatchUpFetchesOnly…` allow two more grace periods. | Looser, by the recorded cost of the wait for resent envelopes. `TestEnvelopeThatIsNotResentIsFetched` asserts the new limit. |
+| The two tests `TestCatchUpFetchesOnly…` allow two more grace periods. | Looser, by the recorded cost of the wait for resent envelopes. `TestEnvelopeThatIsNotResentIsFetched` asserts the new limit. The original limit has since been restored, as [a known bug](bugs/resend-wait-delays-fetch.md). |
 | `TestQueriesStayAtTheHeadWhileRangesAreOpen` returns its ranges, and `TestShortLagNeedsNoRange` has a party that is not behind. | Each asserts the same bound under the new rule. The first no longer shows that queries overtake an open range, which is the bug above. |
 | The limits of two returning pairs moved to benchmarks. | As strict as at d15ddeb, where a miss failed nothing and the histories were checked. But no CI run would notice a slower return. |
 | `returnBesideObstructedTransfers` adds a backlog when it repeats, and `TestLongHistory` repeats a sync that met no false range. | As strict. The first attempt is unchanged, a failed assertion is never repeated, and the fault must still occur. |

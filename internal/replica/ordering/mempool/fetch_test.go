@@ -2,11 +2,13 @@ package mempool
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/suite"
 )
 
 const (
@@ -274,6 +276,13 @@ func TestReconnectionRepeatsAcknowledgementsOfRestoredEnvelopes(t *testing.T) {
 	requireEqual(t, "ready parties", c.listReady(envelope), protocol.AllParties)
 }
 
+func checkAllReady(ready protocol.PartySet) error {
+	if ready != protocol.AllParties {
+		return fmt.Errorf("the ready parties are %v, expected all", ready)
+	}
+	return nil
+}
+
 func TestCatchUpFetchesOnlyFinalizedEnvelopesWithinTheLookahead(t *testing.T) {
 	c := newCluster(t)
 	core := c.cores[7]
@@ -292,8 +301,9 @@ func TestCatchUpFetchesOnlyFinalizedEnvelopesWithinTheLookahead(t *testing.T) {
 	requireEqual(t, "applied height", c.appliedHeights[7], MaxQueuedBlocks)
 	requireEqual(t, "answered queries", c.countQueries()-c.queryCounts[1]-c.queryCounts[2], MaxQueuedBlocks)
 	core.SetNetwork(Network{RoundTrip: roundTrip, Reachable: protocol.AllParties})
-	c.advanceTime(2 * grace) // The submitter does not resend it.
 	c.advanceTime(grace)
+	suite.ExpectFailure(t, suite.KnownBug{Name: "resend-wait-delays-fetch"}, func() error { return checkAllReady(c.listReady(live)) })
+	c.advanceTime(2 * grace)
 	requireEqual(t, "ready parties", c.listReady(live), protocol.AllParties)
 }
 
@@ -418,7 +428,8 @@ func TestCatchUpFetchesOnlyFinalizedEnvelopesAtTheHead(t *testing.T) {
 	requireEqual(t, "applied height", c.appliedHeights[7], MaxQueuedBlocks)
 	requireEqual(t, "answered queries", c.countQueries()-c.queryCounts[1]-c.queryCounts[2], MaxQueuedBlocks)
 	core.SetNetwork(Network{RoundTrip: roundTrip, Reachable: protocol.AllParties})
-	c.advanceTime(2 * grace) // The submitter does not resend it.
 	c.advanceTime(grace)
+	suite.ExpectFailure(t, suite.KnownBug{Name: "resend-wait-delays-fetch"}, func() error { return checkAllReady(c.listReady(live)) })
+	c.advanceTime(2 * grace)
 	requireEqual(t, "ready parties", c.listReady(live), protocol.AllParties)
 }
