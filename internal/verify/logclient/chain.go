@@ -158,7 +158,7 @@ func (c *Client) walkWithPrefetch(ctx context.Context, chain ChainRange, visit f
 	defer requests.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	pages := make(chan prefetchedPage, maxPrefetchedPages)
+	pages := make(chan prefetchedPage, maxPrefetchedPages-1) // One more page is requested while it waits for a slot.
 	requests.Go(func() { c.prefetchPages(ctx, chain, &requests, pages) })
 	nextIndex := chain.FirstIndex
 	for prefetched := range pages {
@@ -183,12 +183,11 @@ func (c *Client) prefetchPages(ctx context.Context, chain ChainRange, requests *
 	starts, mayHaveMore := []uint64{chain.FirstIndex}, true
 	for {
 		for _, start := range starts {
-			fetchPage := sync.OnceValues(func() (chainPage, error) {
+			waitForPage := startFetch(requests, func() (chainPage, error) {
 				return c.fetchChainPage(ctx, ChainRange{chain.Checkpoint, start, chain.AfterIndex}, false)
 			})
 			select {
-			case pages <- prefetchedPage{start, fetchPage}:
-				requests.Go(func() { _, _ = fetchPage() })
+			case pages <- prefetchedPage{start, waitForPage}:
 			case <-ctx.Done():
 				return
 			}

@@ -91,9 +91,7 @@ func visitPages[Page any](ctx context.Context, fetchPage func(ctx context.Contex
 	for pageCount := 0; ; pageCount, pending = pageCount+1, pending[1:] {
 		for len(pending) <= min(pageCount, readAheadPages-1) {
 			pageNumber := pageCount + len(pending)
-			getPage := sync.OnceValues(func() (Page, error) { return fetchPage(ctx, pageNumber) })
-			readers.Go(func() { _, _ = getPage() })
-			pending = append(pending, getPage)
+			pending = append(pending, startFetch(&readers, func() (Page, error) { return fetchPage(ctx, pageNumber) }))
 		}
 		page, err := pending[0]()
 		if err != nil {

@@ -40,9 +40,9 @@ type Tree struct {
 	sources Sources
 	// partialTiles holds the rightmost tile of each level, which may be empty.
 	partialTiles [][][32]byte
-	// upperMutex makes concurrent readers share one download of an upper tile.
-	upperMutex sync.Mutex
-	upperTiles *lru.Cache[tileID, [][32]byte]
+	// upperPermit is a semaphore that makes concurrent readers share one download of an upper tile.
+	upperPermit chan struct{}
+	upperTiles  *lru.Cache[tileID, [][32]byte]
 }
 
 type tileID struct {
@@ -62,7 +62,7 @@ func (c *Client) OpenTree(ctx context.Context, checkpoint receipt.Checkpoint, so
 	if err != nil {
 		return nil, fmt.Errorf("partial tiles of size %d: %w", checkpoint.Size, err)
 	}
-	return &Tree{client: c, size: checkpoint.Size, sources: sources, partialTiles: partialTiles, upperTiles: upperTiles}, nil
+	return &Tree{client: c, size: checkpoint.Size, sources: sources, partialTiles: partialTiles, upperPermit: make(chan struct{}, 1), upperTiles: upperTiles}, nil
 }
 
 func (c *Client) fetchPartialTiles(ctx context.Context, source *party, checkpoint receipt.Checkpoint) ([][][32]byte, error) {
@@ -138,8 +138,8 @@ func (t *Tree) getBundleRoot(ctx context.Context, bundleIndex uint64) ([32]byte,
 	if bundleIndex == t.size/TileWidth {
 		return receipt.HashTree(t.partialTiles[0]), nil
 	}
-	t.upperMutex.Lock()
-	defer t.upperMutex.Unlock()
+	t.upperPermit <- struct{}{}
+	defer func() { <-t.upperPermit }()
 	return t.getTileRoot(ctx, tileID{0, bundleIndex})
 }
 
@@ -153,9 +153,7 @@ func (t *Tree) ScanBundles(ctx context.Context, from, to uint64, visit func(firs
 	var pending []func() ([][]byte, error)
 	for index := from; index < to; pending = pending[1:] {
 		for next := index/TileWidth + uint64(len(pending)); len(pending) < readAheadBundles && next*TileWidth < to; next++ {
-			getBundle := sync.OnceValues(func() ([][]byte, error) { return t.FetchBundle(ctx, next) })
-			readers.Go(func() { _, _ = getBundle() })
-			pending = append(pending, getBundle)
+			pending = append(pending, startFetch(&readers, func() ([][]byte, error) { return t.FetchBundle(ctx, next) }))
 		}
 		entries, err := pending[0]()
 		if err := cmp.Or(ctx.Err(), err); err != nil {
@@ -171,7 +169,7 @@ func (t *Tree) ScanBundles(ctx context.Context, from, to uint64, visit func(firs
 	return nil
 }
 
-// getTile returns a verified tile above level 0. The caller holds upperMutex.
+// getTile returns a verified tile above level 0. The caller holds upperPermit.
 func (t *Tree) getTile(ctx context.Context, id tileID) ([][32]byte, error) {
 	if id.index == t.size>>(id.level*tileHeight)/TileWidth {
 		return t.partialTiles[id.level], nil
