@@ -48,7 +48,7 @@ type service struct {
 }
 
 func newService(t testing.TB) *service {
-	return &service{Cluster: logtest.NewCluster(t), now: startTime}
+	return &service{Cluster: logtest.NewMemoryCluster(t), now: startTime}
 }
 
 func (s *service) signMessage(submitterID, requestID, keyID string, message []byte) *receipt.Receipt {

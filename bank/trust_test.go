@@ -32,41 +32,43 @@ func addPayout(log *logtest.Log, submitterID, requestID string) uint64 {
 
 // The ledger of this test asks the parties' real log servers.
 func TestRunNeedsProvenVoids(t *testing.T) {
-	b := newService(t).createBank(t, ownBank, ownKeys)
-	log := b.NewLog()
-	cached := log.PublishAs(protocol.AllParties, time.Now().Add(-time.Minute))
-	void, valid := addPayout(log, logtest.SubmitterID, "void"), addPayout(log, "successor", "valid")
-	view := log.Publish()
-	text := formatReceipts(view.CreateReceipt(void), view.CreateReceipt(valid))
-	log.AddEntries(b.ApproveProposal(governance.VoidPayouts(logtest.SubmitterID, time.UnixMilli(0)))...)
-	acceptWith := func(handler http.Handler, options AcceptOptions) (*Result, error) {
-		b.Serve(protocol.AllParties, handler)
-		ledger := assert.RequireValue(Open(b.directory))
-		defer ledger.Close()
-		return ledger.Accept(t.Context(), bytes.NewReader(text), options)
-	}
+	logtest.Simulate(t, func(t *testing.T) {
+		b := newService(t).createBank(t, ownBank, ownKeys)
+		log := b.NewLog()
+		cached := log.PublishAs(protocol.AllParties, time.Now().Add(-time.Minute))
+		void, valid := addPayout(log, logtest.SubmitterID, "void"), addPayout(log, "successor", "valid")
+		view := log.Publish()
+		text := formatReceipts(view.CreateReceipt(void), view.CreateReceipt(valid))
+		log.AddEntries(b.ApproveProposal(governance.VoidPayouts(logtest.SubmitterID, time.UnixMilli(0)))...)
+		acceptWith := func(handler http.Handler, options AcceptOptions) (*Result, error) {
+			b.Serve(protocol.AllParties, handler)
+			ledger := assert.RequireValue(Open(b.directory))
+			defer ledger.Close()
+			return ledger.Accept(t.Context(), bytes.NewReader(text), options)
+		}
 
-	_, err := acceptWith(cached, AcceptOptions{Timeout: 200 * time.Millisecond})
-	assert.CheckErrorText(t, err, "have not proven which payouts are void")
-	_, err = acceptWith(log.PublishAs(protocol.AllParties, time.Now().Add(time.Hour)), AcceptOptions{})
-	assert.CheckErrorText(t, err, "local clock")
-	b.checkPaidIDs("")
+		_, err := acceptWith(cached, AcceptOptions{Timeout: 200 * time.Millisecond})
+		assert.CheckErrorText(t, err, "have not proven which payouts are void")
+		_, err = acceptWith(log.PublishAs(protocol.AllParties, time.Now().Add(time.Hour)), AcceptOptions{})
+		assert.CheckErrorText(t, err, "local clock")
+		b.checkPaidIDs("")
 
-	result, err := acceptWith(log.Publish(), AcceptOptions{AllowWithoutQuorum: true})
-	if err != nil || result.AcceptedCount != 1 || result.RejectedCount != 1 || result.QuorumErr != nil {
-		t.Fatalf("result is %+v and the error is %v, expected the void to be rejected", result, err)
-	}
-	hasOverride := func() bool {
-		return bytes.Contains(assert.RequireValue(os.ReadFile(filepath.Join(b.directory, journalName))), []byte("without_quorum"))
-	}
-	if hasOverride() {
-		t.Error("the journal records an override that was not used")
-	}
-	result, err = acceptWith(cached, AcceptOptions{Timeout: 200 * time.Millisecond, AllowWithoutQuorum: true})
-	if err != nil || result.RejectedCount != 1 || result.QuorumErr == nil || !hasOverride() {
-		t.Fatalf("result is %+v and the error is %v, expected a recorded override that keeps the known void", result, err)
-	}
-	b.checkPaidIDs("valid")
+		result, err := acceptWith(log.Publish(), AcceptOptions{AllowWithoutQuorum: true})
+		if err != nil || result.AcceptedCount != 1 || result.RejectedCount != 1 || result.QuorumErr != nil {
+			t.Fatalf("result is %+v and the error is %v, expected the void to be rejected", result, err)
+		}
+		hasOverride := func() bool {
+			return bytes.Contains(assert.RequireValue(os.ReadFile(filepath.Join(b.directory, journalName))), []byte("without_quorum"))
+		}
+		if hasOverride() {
+			t.Error("the journal records an override that was not used")
+		}
+		result, err = acceptWith(cached, AcceptOptions{Timeout: 200 * time.Millisecond, AllowWithoutQuorum: true})
+		if err != nil || result.RejectedCount != 1 || result.QuorumErr == nil || !hasOverride() {
+			t.Fatalf("result is %+v and the error is %v, expected a recorded override that keeps the known void", result, err)
+		}
+		b.checkPaidIDs("valid")
+	})
 }
 
 func TestTwoPartiesNeitherHideNorFakeSlowClock(t *testing.T) {
@@ -102,25 +104,27 @@ func (b *testBank) acceptFromParties(handler http.Handler, receipts ...*receipt.
 }
 
 func TestReceiptOfForkIsRejected(t *testing.T) {
-	b := newService(t).createBank(t, ownBank, ownKeys)
-	createReceipt := func(log *logtest.Log, requestID string) *receipt.Receipt {
-		index := addPayout(log, "backend", requestID)
-		return log.Publish().CreateReceipt(index)
-	}
-	log, fork := b.NewLog(), b.NewLog()
-	genuine := []*receipt.Receipt{createReceipt(log, "a"), createReceipt(log, "b")}
-	// The fork's checkpoints are smaller than the log, as large, and larger.
-	forked := []*receipt.Receipt{createReceipt(fork, "b"), createReceipt(fork, "c"), createReceipt(fork, "d")}
-
-	_, err := b.acceptFromParties(logtest.RewriteBodies(log.Publish(), "/proof/consistency/", func([]byte) []byte { return []byte("{}") }), genuine...)
-	assert.CheckErrorText(t, err, "have not proven that a receipt's checkpoint")
-	outcomes := assert.RequireValue(b.acceptFromParties(log.Publish(), append(forked, genuine...)...))
-	for i, expected := range []string{"signed fork", "signed fork", "signed fork", accepted, accepted} {
-		if !strings.Contains(outcomes[i], expected) {
-			t.Errorf("line %d: outcome is %q, expected %q", i+1, outcomes[i], expected)
+	logtest.Simulate(t, func(t *testing.T) {
+		b := newService(t).createBank(t, ownBank, ownKeys)
+		createReceipt := func(log *logtest.Log, requestID string) *receipt.Receipt {
+			index := addPayout(log, "backend", requestID)
+			return log.Publish().CreateReceipt(index)
 		}
-	}
-	b.checkPaidIDs("a b")
+		log, fork := b.NewLog(), b.NewLog()
+		genuine := []*receipt.Receipt{createReceipt(log, "a"), createReceipt(log, "b")}
+		// The fork's checkpoints are smaller than the log, as large, and larger.
+		forked := []*receipt.Receipt{createReceipt(fork, "b"), createReceipt(fork, "c"), createReceipt(fork, "d")}
+
+		_, err := b.acceptFromParties(logtest.RewriteBodies(log.Publish(), "/proof/consistency/", func([]byte) []byte { return []byte("{}") }), genuine...)
+		assert.CheckErrorText(t, err, "have not proven that a receipt's checkpoint")
+		outcomes := assert.RequireValue(b.acceptFromParties(log.Publish(), append(forked, genuine...)...))
+		for i, expected := range []string{"signed fork", "signed fork", "signed fork", accepted, accepted} {
+			if !strings.Contains(outcomes[i], expected) {
+				t.Errorf("line %d: outcome is %q, expected %q", i+1, outcomes[i], expected)
+			}
+		}
+		b.checkPaidIDs("a b")
+	})
 }
 
 func TestFirstPayoutOfForkIsNoEvidence(t *testing.T) {
@@ -146,20 +150,22 @@ func TestReceiptNewerThanRunIsAccepted(t *testing.T) {
 }
 
 func TestLogDecidesWhatImportedLineMeans(t *testing.T) {
-	b := newService(t).createBank(t, ownBank, ownKeys, "42", "a/B.", "..")
-	log := b.NewLog()
-	damaged, distinct := addPayout(log, "backend", "0042"), addPayout(log, "backend", "A/b.")
-	imported := addPayout(log, "backend", "a/B.")
-	view := log.Publish()
-	receipts := []*receipt.Receipt{view.CreateReceipt(damaged), view.CreateReceipt(distinct)}
-	_, err := b.acceptFromParties(logtest.RoutePrefix("/lookup/", logtest.NewStatusHandler(http.StatusServiceUnavailable), view), receipts...)
-	assert.CheckErrorText(t, err, "answered the lookup")
-	_, err = b.acceptFromParties(log.Publish(), receipts...)
-	assert.CheckErrorText(t, err, `"a/B." was imported without its message, and may replace "A/b."`)
-	receipts = append(receipts, view.CreateReceipt(imported))
-	if outcomes := assert.RequireValue(b.acceptFromParties(log.Publish(), receipts...)); !slices.Equal(outcomes, []string{earlier, accepted, earlier}) {
-		t.Errorf("outcomes are %q, expected only the second payout to be accepted", outcomes)
-	}
+	logtest.Simulate(t, func(t *testing.T) {
+		b := newService(t).createBank(t, ownBank, ownKeys, "42", "a/B.", "..")
+		log := b.NewLog()
+		damaged, distinct := addPayout(log, "backend", "0042"), addPayout(log, "backend", "A/b.")
+		imported := addPayout(log, "backend", "a/B.")
+		view := log.Publish()
+		receipts := []*receipt.Receipt{view.CreateReceipt(damaged), view.CreateReceipt(distinct)}
+		_, err := b.acceptFromParties(logtest.RoutePrefix("/lookup/", logtest.NewStatusHandler(http.StatusServiceUnavailable), view), receipts...)
+		assert.CheckErrorText(t, err, "answered the lookup")
+		_, err = b.acceptFromParties(log.Publish(), receipts...)
+		assert.CheckErrorText(t, err, `"a/B." was imported without its message, and may replace "A/b."`)
+		receipts = append(receipts, view.CreateReceipt(imported))
+		if outcomes := assert.RequireValue(b.acceptFromParties(log.Publish(), receipts...)); !slices.Equal(outcomes, []string{earlier, accepted, earlier}) {
+			t.Errorf("outcomes are %q, expected only the second payout to be accepted", outcomes)
+		}
+	})
 }
 
 // unreachableLog counts the requests that would wait for a timeout.

@@ -9,5 +9,5 @@ import (
 
 func TestMain(m *testing.M) {
 	durabletest.SkipDeviceSyncs()
-	suite.RunWithWaitingTests(m)
+	suite.Run(m)
 }

@@ -6,4 +6,4 @@ import (
 	"github.com/purlane/custody/test/suite"
 )
 
-func TestMain(m *testing.M) { suite.RunWithWaitingTests(m) }
+func TestMain(m *testing.M) { suite.Run(m) }

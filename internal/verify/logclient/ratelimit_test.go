@@ -16,37 +16,41 @@ import (
 
 func TestObeysRetryAfterAboveRequestTimeout(t *testing.T) {
 	t.Parallel()
-	cluster := logtest.NewCluster(t)
-	view := cluster.NewLog().Publish()
-	for _, party := range protocol.AllParties.ListMembers() {
-		var wasRefused atomic.Bool
-		cluster.Serve(protocol.NewPartySet(party), http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if wasRefused.Swap(true) {
-				view.ServeHTTP(writer, request)
-				return
-			}
-			writer.Header().Set("Retry-After", "2")
-			writer.WriteHeader(http.StatusTooManyRequests)
-		}))
-	}
-	client := cluster.NewClient(logclient.Options{Timeout: time.Second, RateLimitTimeout: time.Minute})
-	if _, err := client.OpenTree(t.Context(), view.Checkpoint, logclient.Sources{}); err != nil {
-		t.Fatal(err)
-	}
+	logtest.Simulate(t, func(t *testing.T) {
+		cluster := logtest.NewMemoryCluster(t)
+		view := cluster.NewLog().Publish()
+		for _, party := range protocol.AllParties.ListMembers() {
+			var wasRefused atomic.Bool
+			cluster.Serve(protocol.NewPartySet(party), http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if wasRefused.Swap(true) {
+					view.ServeHTTP(writer, request)
+					return
+				}
+				writer.Header().Set("Retry-After", "2")
+				writer.WriteHeader(http.StatusTooManyRequests)
+			}))
+		}
+		client := cluster.NewClient(logclient.Options{Timeout: time.Second, RateLimitTimeout: time.Minute})
+		if _, err := client.OpenTree(t.Context(), view.Checkpoint, logclient.Sources{}); err != nil {
+			t.Fatal(err)
+		}
+	})
 }
 
 func TestRefusalOfChainDoesNotDelayCheckpoint(t *testing.T) {
 	t.Parallel()
-	cluster := logtest.NewCluster(t)
-	view := cluster.NewLog().Publish()
-	cluster.Serve(protocol.AllParties, logtest.RoutePrefix("/chain/", http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		writer.Header().Set("Retry-After", "30")
-		writer.WriteHeader(http.StatusTooManyRequests)
-	}), view))
-	client := cluster.NewClient(logclient.Options{})
-	chain := logclient.ChainRange{Checkpoint: view.Checkpoint, FirstIndex: view.Size - 1}
-	assert.CheckErrorText(t, client.WalkChain(t.Context(), chain, func([]logclient.ChainEntry) error { return nil }), "429")
-	if answers := client.FetchCheckpoints(t.Context()); !slices.ContainsFunc(answers, func(answer logclient.Answer[*receipt.SignedCheckpoint]) bool { return answer.Err == nil }) {
-		t.Errorf("got answers %v, expected checkpoints", answers)
-	}
+	logtest.Simulate(t, func(t *testing.T) {
+		cluster := logtest.NewMemoryCluster(t)
+		view := cluster.NewLog().Publish()
+		cluster.Serve(protocol.AllParties, logtest.RoutePrefix("/chain/", http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Retry-After", "30")
+			writer.WriteHeader(http.StatusTooManyRequests)
+		}), view))
+		client := cluster.NewClient(logclient.Options{})
+		chain := logclient.ChainRange{Checkpoint: view.Checkpoint, FirstIndex: view.Size - 1}
+		assert.CheckErrorText(t, client.WalkChain(t.Context(), chain, func([]logclient.ChainEntry) error { return nil }), "429")
+		if answers := client.FetchCheckpoints(t.Context()); !slices.ContainsFunc(answers, func(answer logclient.Answer[*receipt.SignedCheckpoint]) bool { return answer.Err == nil }) {
+			t.Errorf("got answers %v, expected checkpoints", answers)
+		}
+	})
 }

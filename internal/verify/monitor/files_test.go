@@ -56,88 +56,98 @@ func readMessageLines(_ context.Context, input io.Reader, visit func(string, [sh
 }
 
 func TestPendingEntryIsNotMatchedBeforeFilesAreRead(t *testing.T) {
-	f := newKeyFixture(t)
-	f.key.ExpectedFile = f.setUpFiles(t)
-	f.key.GracePeriod = time.Since(time.UnixMilli(logtest.TimestampMS)) + time.Hour
-	config := Config{Keys: f.key, StateDirectory: t.TempDir()}
-	f.runUntil(t, config, func(report *Report) bool { return report.Key.PendingCount == 1 })
-	f.checkListed(t, "third", "first")
+	logtest.Simulate(t, func(t *testing.T) {
+		f := newKeyFixture(t)
+		f.key.ExpectedFile = f.setUpFiles(t)
+		f.key.GracePeriod = time.Since(time.UnixMilli(logtest.TimestampMS)) + time.Hour
+		config := Config{Keys: f.key, StateDirectory: t.TempDir()}
+		f.runUntil(t, config, func(report *Report) bool { return report.Key.PendingCount == 1 })
+		f.checkListed(t, "third", "first")
 
-	writeFile(t, f.key.ExpectedFile, "pay first")
-	report := runOnce(t, f.Cluster, config)
-	checkReport(t, report, nil, AlertUnverified)
-	f.checkListed(t)
-	if report.Key.PendingCount != 1 {
-		t.Errorf("got %+v, expected that the entry is still pending", report.Key)
-	}
+		writeFile(t, f.key.ExpectedFile, "pay first")
+		report := runOnce(t, f.Cluster, config)
+		checkReport(t, report, nil, AlertUnverified)
+		f.checkListed(t)
+		if report.Key.PendingCount != 1 {
+			t.Errorf("got %+v, expected that the entry is still pending", report.Key)
+		}
+	})
 }
 
 func TestStricterRuleComparesEarlierEntries(t *testing.T) {
-	f := newKeyFixture(t)
-	payoutsFile, idsFile := f.setUpFiles(t), filepath.Join(t.TempDir(), "ids")
-	writeFile(t, idsFile, "second\nthird\n")
-	config := Config{Keys: f.key, StateDirectory: t.TempDir()}
-	for _, step := range []struct {
-		idsFile, payoutsFile string
-		expectedEntries      []string
-		expectedAlerts       []AlertKind
-	}{
-		{"", "", []string{"third", "second", "first"}, nil},
-		{idsFile, "", []string{"third", "second", "first!"}, []AlertKind{AlertUnknownPayout}},
-		{"", payoutsFile, []string{"third", "second!", "first"}, []AlertKind{AlertUnknownPayout}},
-		{"", payoutsFile, nil, []AlertKind{AlertUnknownPayout}},
-		// A weaker rule keeps the alert, but may accept new entries, so the stricter one must compare again.
-		{"", "", nil, []AlertKind{AlertUnknownPayout}},
-		{"", payoutsFile, []string{"third", "second!", "first"}, []AlertKind{AlertUnknownPayout}},
-	} {
-		f.key.ExpectedIDsFile, f.key.ExpectedFile = step.idsFile, step.payoutsFile
-		checkReport(t, runOnce(t, f.Cluster, config), nil, step.expectedAlerts...)
-		f.checkListed(t, step.expectedEntries...)
-	}
+	logtest.Simulate(t, func(t *testing.T) {
+		f := newKeyFixture(t)
+		payoutsFile, idsFile := f.setUpFiles(t), filepath.Join(t.TempDir(), "ids")
+		writeFile(t, idsFile, "second\nthird\n")
+		config := Config{Keys: f.key, StateDirectory: t.TempDir()}
+		for _, step := range []struct {
+			idsFile, payoutsFile string
+			expectedEntries      []string
+			expectedAlerts       []AlertKind
+		}{
+			{"", "", []string{"third", "second", "first"}, nil},
+			{idsFile, "", []string{"third", "second", "first!"}, []AlertKind{AlertUnknownPayout}},
+			{"", payoutsFile, []string{"third", "second!", "first"}, []AlertKind{AlertUnknownPayout}},
+			{"", payoutsFile, nil, []AlertKind{AlertUnknownPayout}},
+			// A weaker rule keeps the alert, but may accept new entries, so the stricter one must compare again.
+			{"", "", nil, []AlertKind{AlertUnknownPayout}},
+			{"", payoutsFile, []string{"third", "second!", "first"}, []AlertKind{AlertUnknownPayout}},
+		} {
+			f.key.ExpectedIDsFile, f.key.ExpectedFile = step.idsFile, step.payoutsFile
+			checkReport(t, runOnce(t, f.Cluster, config), nil, step.expectedAlerts...)
+			f.checkListed(t, step.expectedEntries...)
+		}
+	})
 }
 
 func TestUnchangedFileIsReadAgainAfterError(t *testing.T) {
-	f := newKeyFixture(t)
-	f.key.ExpectedFile = f.setUpFiles(t)
-	var hasFailed atomic.Bool
-	readExpected := f.key.ReadExpected
-	f.key.ReadExpected = func(ctx context.Context, input io.Reader, visit func(string, [sha256.Size]byte)) error {
-		if !hasFailed.Swap(true) {
-			return syscall.ENOSPC
+	logtest.Simulate(t, func(t *testing.T) {
+		f := newKeyFixture(t)
+		f.key.ExpectedFile = f.setUpFiles(t)
+		var hasFailed atomic.Bool
+		readExpected := f.key.ReadExpected
+		f.key.ReadExpected = func(ctx context.Context, input io.Reader, visit func(string, [sha256.Size]byte)) error {
+			if !hasFailed.Swap(true) {
+				return syscall.ENOSPC
+			}
+			return readExpected(ctx, input, visit)
 		}
-		return readExpected(ctx, input, visit)
-	}
-	f.runUntil(t, Config{Keys: f.key}, func(report *Report) bool {
-		return report.HasAlert(AlertUnknownPayout) && !report.HasAlert(AlertUnverified)
+		f.runUntil(t, Config{Keys: f.key}, func(report *Report) bool {
+			return report.HasAlert(AlertUnknownPayout) && !report.HasAlert(AlertUnverified)
+		})
 	})
 }
 
 func TestInvalidLineNeitherHidesATheftNorMakesOwnPayoutUnknown(t *testing.T) {
-	f := newKeyFixture(t)
-	f.Serve(protocol.AllParties, f.log.Publish())
-	f.key.ExpectedIDsFile = filepath.Join(t.TempDir(), "ids")
-	writeFile(t, f.key.ExpectedIDsFile, "first\nsecond\nearlier\n")
-	m := newTestMonitor(t, f.Cluster, Config{Keys: f.key})
-	checkReport(t, runPass(t, m), nil, AlertUnknownPayout)
-	f.checkListed(t, "third!", "second", "first")
+	logtest.Simulate(t, func(t *testing.T) {
+		f := newKeyFixture(t)
+		f.Serve(protocol.AllParties, f.log.Publish())
+		f.key.ExpectedIDsFile = filepath.Join(t.TempDir(), "ids")
+		writeFile(t, f.key.ExpectedIDsFile, "first\nsecond\nearlier\n")
+		m := newTestMonitor(t, f.Cluster, Config{Keys: f.key})
+		checkReport(t, runPass(t, m), nil, AlertUnknownPayout)
+		f.checkListed(t, "third!", "second", "first")
 
-	writeFile(t, f.key.ExpectedIDsFile, "earl\x01er\nthird\nlater\n")
-	checkReport(t, runPass(t, m), nil, AlertUnverified)
-	for _, requestID := range []string{"earlier", "later", "stolen"} {
-		f.log.AddRequest("key-1", requestID)
-	}
-	f.Serve(protocol.AllParties, f.log.Publish())
-	checkReport(t, runPass(t, m), nil, AlertUnverified, AlertUnknownPayout)
-	f.checkListed(t, "stolen!", "later", "earlier")
+		writeFile(t, f.key.ExpectedIDsFile, "earl\x01er\nthird\nlater\n")
+		checkReport(t, runPass(t, m), nil, AlertUnverified)
+		for _, requestID := range []string{"earlier", "later", "stolen"} {
+			f.log.AddRequest("key-1", requestID)
+		}
+		f.Serve(protocol.AllParties, f.log.Publish())
+		checkReport(t, runPass(t, m), nil, AlertUnverified, AlertUnknownPayout)
+		f.checkListed(t, "stolen!", "later", "earlier")
+	})
 }
 
 func TestInvalidLineAtTheStartHidesNoTheft(t *testing.T) {
-	f := newKeyFixture(t)
-	f.Serve(protocol.AllParties, f.log.Publish())
-	f.key.ExpectedIDsFile = filepath.Join(t.TempDir(), "ids")
-	writeFile(t, f.key.ExpectedIDsFile, "first\nearl\x01er\nthird\n")
-	checkReport(t, runOnce(t, f.Cluster, Config{Keys: f.key}), nil, AlertUnverified, AlertUnknownPayout)
-	f.checkListed(t, "third", "second!", "first")
+	logtest.Simulate(t, func(t *testing.T) {
+		f := newKeyFixture(t)
+		f.Serve(protocol.AllParties, f.log.Publish())
+		f.key.ExpectedIDsFile = filepath.Join(t.TempDir(), "ids")
+		writeFile(t, f.key.ExpectedIDsFile, "first\nearl\x01er\nthird\n")
+		checkReport(t, runOnce(t, f.Cluster, Config{Keys: f.key}), nil, AlertUnverified, AlertUnknownPayout)
+		f.checkListed(t, "third", "second!", "first")
+	})
 }
 
 // With both files a row takes precedence over an ID, also if it is read after that ID.
@@ -150,113 +160,123 @@ func TestListedIDWaitsForItsRow(t *testing.T) {
 		"row after its ID":    {"pay first,refund second,pay third", time.Since(time.UnixMilli(logtest.TimestampMS)) + time.Hour},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newKeyFixture(t)
-			f.key.ExpectedFile, f.key.ExpectedIDsFile, f.key.GracePeriod = f.setUpFiles(t), filepath.Join(t.TempDir(), "ids"), test.gracePeriod
-			writeFile(t, f.key.ExpectedIDsFile, "taken\nwithout-row\n")
-			follower := newTestMonitor(t, f.Cluster, Config{Keys: f.key}).follower
-			follower.reloadFiles(t.Context())
-			writeFile(t, f.key.ExpectedFile, test.rows)
-			follower.reloadFiles(t.Context())
-			loggedAt := time.UnixMilli(logtest.TimestampMS)
-			follower.matchNewEntries([]*KeyEntry{{KeyID: "key-1", RequestID: "taken", Time: loggedAt}, {KeyID: "key-1", RequestID: "without-row", Time: loggedAt}})
-			f.checkListed(t)
-			if isWaiting := follower.hasPendingEntries(); isWaiting != (test.gracePeriod > 0) {
-				t.Errorf("hasPendingEntries is %t, expected that a single pass waits only for the grace period", isWaiting)
-			}
+			logtest.Simulate(t, func(t *testing.T) {
+				f := newKeyFixture(t)
+				f.key.ExpectedFile, f.key.ExpectedIDsFile, f.key.GracePeriod = f.setUpFiles(t), filepath.Join(t.TempDir(), "ids"), test.gracePeriod
+				writeFile(t, f.key.ExpectedIDsFile, "taken\nwithout-row\n")
+				follower := newTestMonitor(t, f.Cluster, Config{Keys: f.key}).follower
+				follower.reloadFiles(t.Context())
+				writeFile(t, f.key.ExpectedFile, test.rows)
+				follower.reloadFiles(t.Context())
+				loggedAt := time.UnixMilli(logtest.TimestampMS)
+				follower.matchNewEntries([]*KeyEntry{{KeyID: "key-1", RequestID: "taken", Time: loggedAt}, {KeyID: "key-1", RequestID: "without-row", Time: loggedAt}})
+				f.checkListed(t)
+				if isWaiting := follower.hasPendingEntries(); isWaiting != (test.gracePeriod > 0) {
+					t.Errorf("hasPendingEntries is %t, expected that a single pass waits only for the grace period", isWaiting)
+				}
 
-			writeFile(t, f.key.ExpectedFile, "refund second,pay taken")
-			for i := range follower.state.Pending {
-				follower.state.Pending[i].Deadline = loggedAt
-			}
-			follower.reloadFiles(t.Context())
-			f.checkListed(t, "taken!", "without-row")
+				writeFile(t, f.key.ExpectedFile, "refund second,pay taken")
+				for i := range follower.state.Pending {
+					follower.state.Pending[i].Deadline = loggedAt
+				}
+				follower.reloadFiles(t.Context())
+				f.checkListed(t, "taken!", "without-row")
+			})
 		})
 	}
 }
 
 func TestListedIDClearsNoPayoutThatItsRowHasContradicted(t *testing.T) {
-	for _, gracePeriod := range []time.Duration{0, time.Since(time.UnixMilli(logtest.TimestampMS)) + time.Hour} {
-		f := newKeyFixture(t)
-		f.key.ExpectedFile, f.key.ExpectedIDsFile, f.key.GracePeriod = f.setUpFiles(t), filepath.Join(t.TempDir(), "ids"), gracePeriod
-		f.key.ReadExpected = readMessageLines
-		writeFile(t, f.key.ExpectedIDsFile, "second\n")
-		writeFile(t, f.key.ExpectedFile, "pay first\nrefund second\npay third\n")
-		config := Config{Keys: f.key, StateDirectory: t.TempDir()}
-		f.runUntil(t, config, func(report *Report) bool { return report.Key.PendingCount+report.Key.UnknownCount == 1 })
+	logtest.Simulate(t, func(t *testing.T) {
+		for _, gracePeriod := range []time.Duration{0, time.Since(time.UnixMilli(logtest.TimestampMS)) + time.Hour} {
+			f := newKeyFixture(t)
+			f.key.ExpectedFile, f.key.ExpectedIDsFile, f.key.GracePeriod = f.setUpFiles(t), filepath.Join(t.TempDir(), "ids"), gracePeriod
+			f.key.ReadExpected = readMessageLines
+			writeFile(t, f.key.ExpectedIDsFile, "second\n")
+			writeFile(t, f.key.ExpectedFile, "pay first\nrefund second\npay third\n")
+			config := Config{Keys: f.key, StateDirectory: t.TempDir()}
+			f.runUntil(t, config, func(report *Report) bool { return report.Key.PendingCount+report.Key.UnknownCount == 1 })
 
-		writeFile(t, f.key.ExpectedFile, "")
-		m := newTestMonitor(t, f.Cluster, config)
-		for i := range m.follower.state.Pending {
-			m.follower.state.Pending[i].Deadline = time.Time{}
+			writeFile(t, f.key.ExpectedFile, "")
+			m := newTestMonitor(t, f.Cluster, config)
+			for i := range m.follower.state.Pending {
+				m.follower.state.Pending[i].Deadline = time.Time{}
+			}
+			checkReport(t, runPass(t, m), nil, AlertUnknownPayout)
+			writeFile(t, f.key.ExpectedFile, "pay second\n")
+			checkReport(t, runPass(t, m), nil)
+			m.Close()
 		}
-		checkReport(t, runPass(t, m), nil, AlertUnknownPayout)
-		writeFile(t, f.key.ExpectedFile, "pay second\n")
-		checkReport(t, runPass(t, m), nil)
-		m.Close()
-	}
+	})
 }
 
 func TestPayoutKnownByItsIDIsComparedWithALaterRow(t *testing.T) {
-	// The ID makes the new entry known, or clears its alert.
-	for firstIDs, firstAlerts := range map[string][]AlertKind{"first\nsecond\nthird\n": nil, "first\nthird\n": {AlertUnknownPayout}} {
-		f := newKeyFixture(t)
-		f.key.ExpectedFile, f.key.ExpectedIDsFile = f.setUpFiles(t), filepath.Join(t.TempDir(), "ids")
-		f.key.ReadExpected = readMessageLines
-		config := Config{Keys: f.key, StateDirectory: t.TempDir()}
-		for _, step := range []struct {
-			ids, rows      string
-			expectedAlerts []AlertKind
-		}{
-			{firstIDs, "", firstAlerts},
-			{"second\n", "", nil},
-			{"second\n", "pay first\n", nil},
-			{"second\n", "refund second\n", []AlertKind{AlertUnknownPayout}},
-			{"second\n", "", []AlertKind{AlertUnknownPayout}},
-			{"second\n", "pay second\n", nil},
-		} {
-			writeFile(t, f.key.ExpectedIDsFile, step.ids)
-			writeFile(t, f.key.ExpectedFile, step.rows)
-			checkReport(t, runOnce(t, f.Cluster, config), nil, step.expectedAlerts...)
+	logtest.Simulate(t, func(t *testing.T) {
+		// The ID makes the new entry known, or clears its alert.
+		for firstIDs, firstAlerts := range map[string][]AlertKind{"first\nsecond\nthird\n": nil, "first\nthird\n": {AlertUnknownPayout}} {
+			f := newKeyFixture(t)
+			f.key.ExpectedFile, f.key.ExpectedIDsFile = f.setUpFiles(t), filepath.Join(t.TempDir(), "ids")
+			f.key.ReadExpected = readMessageLines
+			config := Config{Keys: f.key, StateDirectory: t.TempDir()}
+			for _, step := range []struct {
+				ids, rows      string
+				expectedAlerts []AlertKind
+			}{
+				{firstIDs, "", firstAlerts},
+				{"second\n", "", nil},
+				{"second\n", "pay first\n", nil},
+				{"second\n", "refund second\n", []AlertKind{AlertUnknownPayout}},
+				{"second\n", "", []AlertKind{AlertUnknownPayout}},
+				{"second\n", "pay second\n", nil},
+			} {
+				writeFile(t, f.key.ExpectedIDsFile, step.ids)
+				writeFile(t, f.key.ExpectedFile, step.rows)
+				checkReport(t, runOnce(t, f.Cluster, config), nil, step.expectedAlerts...)
+			}
+			if count := strings.Count(strings.Join(f.listed, " "), "second!"); count != 1 {
+				t.Errorf("listed %q, expected the contradicted entry once as unknown", f.listed)
+			}
 		}
-		if count := strings.Count(strings.Join(f.listed, " "), "second!"); count != 1 {
-			t.Errorf("listed %q, expected the contradicted entry once as unknown", f.listed)
-		}
-	}
+	})
 }
 
 func TestSinglePassReportsForkWithoutWaitingForTheGracePeriod(t *testing.T) {
-	f := newKeyFixture(t)
-	f.key.ExpectedFile, f.key.GracePeriod = f.setUpFiles(t), time.Since(time.UnixMilli(logtest.TimestampMS))+time.Hour
-	f.Serve(lastParty, f.NewLog().ExtendTo(100, "fork").PublishAs(lastParty, time.Now()))
-	m := newTestMonitor(t, f.Cluster, Config{Keys: f.key, LateAnswerTimeout: time.Minute})
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	report, err := m.RunPass(ctx)
-	assert.RequireNoError(t, err)
-	if !report.HasAlert(AlertFork) || report.Key.PendingCount != 1 {
-		t.Errorf("got alerts %+v and key %+v, expected a fork and 1 pending entry", report.Alerts, report.Key)
-	}
+	logtest.Simulate(t, func(t *testing.T) {
+		f := newKeyFixture(t)
+		f.key.ExpectedFile, f.key.GracePeriod = f.setUpFiles(t), time.Since(time.UnixMilli(logtest.TimestampMS))+time.Hour
+		f.Serve(lastParty, f.NewLog().ExtendTo(100, "fork").PublishAs(lastParty, time.Now()))
+		m := newTestMonitor(t, f.Cluster, Config{Keys: f.key, LateAnswerTimeout: time.Minute})
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		report, err := m.RunPass(ctx)
+		assert.RequireNoError(t, err)
+		if !report.HasAlert(AlertFork) || report.Key.PendingCount != 1 {
+			t.Errorf("got alerts %+v and key %+v, expected a fork and 1 pending entry", report.Alerts, report.Key)
+		}
+	})
 }
 
 func TestReceiptsAreAppendedInUTF16(t *testing.T) {
-	for _, byteOrder := range []unicode.Endianness{unicode.LittleEndian, unicode.BigEndian} {
-		f := newKeyFixture(t)
-		f.setUpFiles(t)
-		lines := strings.SplitAfter(string(assert.RequireValue(os.ReadFile(f.key.ReceiptsFile))), "\n")
-		m := newTestMonitor(t, f.Cluster, Config{Keys: f.key})
-		for _, step := range []struct {
-			text           string
-			expectedAlerts []AlertKind
-		}{
-			{lines[0], []AlertKind{AlertUnknownPayout}},
-			{lines[0] + lines[1] + lines[2][:100], []AlertKind{AlertUnknownPayout}},
-			{lines[0] + lines[1] + lines[2], nil},
-			{lines[0] + lines[1] + lines[2] + "invalid\n", []AlertKind{AlertUnverified}},
-		} {
-			writeFile(t, f.key.ReceiptsFile, assert.RequireValue(unicode.UTF16(byteOrder, unicode.UseBOM).NewEncoder().String(step.text)))
-			checkReport(t, runPass(t, m), nil, step.expectedAlerts...)
+	logtest.Simulate(t, func(t *testing.T) {
+		for _, byteOrder := range []unicode.Endianness{unicode.LittleEndian, unicode.BigEndian} {
+			f := newKeyFixture(t)
+			f.setUpFiles(t)
+			lines := strings.SplitAfter(string(assert.RequireValue(os.ReadFile(f.key.ReceiptsFile))), "\n")
+			m := newTestMonitor(t, f.Cluster, Config{Keys: f.key})
+			for _, step := range []struct {
+				text           string
+				expectedAlerts []AlertKind
+			}{
+				{lines[0], []AlertKind{AlertUnknownPayout}},
+				{lines[0] + lines[1] + lines[2][:100], []AlertKind{AlertUnknownPayout}},
+				{lines[0] + lines[1] + lines[2], nil},
+				{lines[0] + lines[1] + lines[2] + "invalid\n", []AlertKind{AlertUnverified}},
+			} {
+				writeFile(t, f.key.ReceiptsFile, assert.RequireValue(unicode.UTF16(byteOrder, unicode.UseBOM).NewEncoder().String(step.text)))
+				checkReport(t, runPass(t, m), nil, step.expectedAlerts...)
+			}
 		}
-	}
+	})
 }
 
 func TestNamedPipeIsReadOnce(t *testing.T) {
@@ -266,7 +286,7 @@ func TestNamedPipeIsReadOnce(t *testing.T) {
 	assert.RequireNoError(t, syscall.Mkfifo(f.key.ExpectedIDsFile, 0o600))
 	go func() { _ = os.WriteFile(f.key.ExpectedIDsFile, []byte("first\nsecond\nthird\nfourth\n"), 0o600) }()
 	hasAdded := false
-	f.runUntil(t, Config{Keys: f.key}, func(report *Report) bool {
+	f.runUntil(t, Config{Client: f.NewClient(realClockOptions), Keys: f.key}, func(report *Report) bool {
 		if report.Key.EntryCount == 3 && !hasAdded {
 			hasAdded = true
 			f.log.AddRequest("key-1", "fourth")
@@ -280,15 +300,17 @@ func TestNamedPipeIsReadOnce(t *testing.T) {
 }
 
 func TestBlockedReloadRaisesAlertAndDoesNotBlockExit(t *testing.T) {
-	f := newKeyFixture(t)
-	f.key.ExpectedFile, f.key.MaxLag = f.setUpFiles(t), time.Millisecond
-	f.key.ReadExpected = func(context.Context, io.Reader, func(string, [sha256.Size]byte)) error {
-		<-t.Context().Done()
-		return t.Context().Err()
-	}
-	f.runUntil(t, Config{Keys: f.key}, func(report *Report) bool {
-		return slices.ContainsFunc(report.Alerts, func(alert Alert) bool {
-			return alert.Kind == AlertUnverified && strings.Contains(alert.Detail, "has not ended")
+	logtest.Simulate(t, func(t *testing.T) {
+		f := newKeyFixture(t)
+		f.key.ExpectedFile, f.key.MaxLag = f.setUpFiles(t), time.Millisecond
+		f.key.ReadExpected = func(context.Context, io.Reader, func(string, [sha256.Size]byte)) error {
+			<-t.Context().Done()
+			return t.Context().Err()
+		}
+		f.runUntil(t, Config{Keys: f.key}, func(report *Report) bool {
+			return slices.ContainsFunc(report.Alerts, func(alert Alert) bool {
+				return alert.Kind == AlertUnverified && strings.Contains(alert.Detail, "has not ended")
+			})
 		})
 	})
 }
@@ -304,7 +326,7 @@ func TestSinglePassWaitsForSlowPipe(t *testing.T) {
 		time.Sleep(3 * pendingPollInterval)
 		_, _ = writer.WriteString("first\nthird\n")
 	}()
-	runOnce(t, f.Cluster, Config{Keys: f.key})
+	runOnce(t, f.Cluster, Config{Client: f.NewClient(realClockOptions), Keys: f.key})
 	f.checkListed(t, "third", "second!", "first")
 }
 
@@ -317,7 +339,7 @@ func TestSinglePassReportsForkBesideBlockedPipe(t *testing.T) {
 	assert.RequireNoError(t, syscall.Mkfifo(f.key.ExpectedIDsFile, 0o600))
 	stalledWriter := assert.RequireValue(os.OpenFile(f.key.ExpectedIDsFile, os.O_RDWR, 0))
 	defer stalledWriter.Close()
-	m := newTestMonitor(t, f.Cluster, Config{Keys: f.key, LateAnswerTimeout: time.Minute})
+	m := newTestMonitor(t, f.Cluster, Config{Client: f.NewClient(realClockOptions), Keys: f.key, LateAnswerTimeout: time.Minute})
 	defer m.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
@@ -342,7 +364,7 @@ func TestSinglePassEndsOnlyReadWithoutProgress(t *testing.T) {
 			writer := assert.RequireValue(os.OpenFile(pipe, os.O_RDWR, 0))
 			defer writer.Close()
 			const stallTimeout = time.Second
-			m := newTestMonitor(t, f.Cluster, Config{Keys: f.key})
+			m := newTestMonitor(t, f.Cluster, Config{Client: f.NewClient(realClockOptions), Keys: f.key})
 			m.follower.stallTimeout = stallTimeout
 			var hasStalled atomic.Bool
 			go func() {
@@ -365,21 +387,23 @@ func TestSinglePassEndsOnlyReadWithoutProgress(t *testing.T) {
 
 // A party finds the heads only for a recent size.
 func TestHeadsAreFetchedWhileFilesAreRead(t *testing.T) {
-	f := newKeyFixture(t)
-	f.key.ExpectedFile = f.setUpFiles(t)
-	view, readExpected := f.log.Publish(), f.key.ReadExpected
-	headsCtx, markHeadsRequested := context.WithTimeout(t.Context(), 30*time.Second)
-	defer markHeadsRequested()
-	f.Serve(protocol.AllParties, logtest.RewriteBodies(view, "/heads/", func(body []byte) []byte {
-		markHeadsRequested()
-		return body
-	}))
-	f.key.ReadExpected = func(ctx context.Context, input io.Reader, visit func(string, [sha256.Size]byte)) error {
-		if <-headsCtx.Done(); errors.Is(headsCtx.Err(), context.DeadlineExceeded) {
-			t.Error("the monitor requested no heads before it had read the files")
+	logtest.Simulate(t, func(t *testing.T) {
+		f := newKeyFixture(t)
+		f.key.ExpectedFile = f.setUpFiles(t)
+		view, readExpected := f.log.Publish(), f.key.ReadExpected
+		headsCtx, markHeadsRequested := context.WithTimeout(t.Context(), 30*time.Second)
+		defer markHeadsRequested()
+		f.Serve(protocol.AllParties, logtest.RewriteBodies(view, "/heads/", func(body []byte) []byte {
+			markHeadsRequested()
+			return body
+		}))
+		f.key.ReadExpected = func(ctx context.Context, input io.Reader, visit func(string, [sha256.Size]byte)) error {
+			if <-headsCtx.Done(); errors.Is(headsCtx.Err(), context.DeadlineExceeded) {
+				t.Error("the monitor requested no heads before it had read the files")
+			}
+			return readExpected(ctx, input, visit)
 		}
-		return readExpected(ctx, input, visit)
-	}
-	checkReport(t, runOnce(t, f.Cluster, Config{Keys: f.key}), view, AlertUnknownPayout)
-	f.checkListed(t, "third", "second!", "first")
+		checkReport(t, runOnce(t, f.Cluster, Config{Keys: f.key}), view, AlertUnknownPayout)
+		f.checkListed(t, "third", "second!", "first")
+	})
 }

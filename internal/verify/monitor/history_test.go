@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/verify/logclient/logtest"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -56,53 +57,55 @@ func TestVerdictOfGrowingFilesIsIndependentOfOrderAndRestarts(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(5) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			f, random := newHistoryFixture(t), rand.New(rand.NewPCG(seed, 0))
-			var events []func()
-			var expectedIDs []string
-			for combination := range 12 {
-				requestID, rowVerb := fmt.Sprint("payout-", combination), []string{"", "pay", "refund"}[combination/4]
-				hasID, hasReceipt := combination&1 != 0, combination&2 != 0
-				// A receipt exists only after its entry, so the first of these two events logs the payout.
-				var receiptLine string
-				logOrAddReceipt := func() {
-					if receiptLine == "" {
-						receiptLine = f.logPayout(requestID)
-					} else if hasReceipt {
-						appendLine(t, f.key.ReceiptsFile, receiptLine)
+			logtest.Simulate(t, func(t *testing.T) {
+				f, random := newHistoryFixture(t), rand.New(rand.NewPCG(seed, 0))
+				var events []func()
+				var expectedIDs []string
+				for combination := range 12 {
+					requestID, rowVerb := fmt.Sprint("payout-", combination), []string{"", "pay", "refund"}[combination/4]
+					hasID, hasReceipt := combination&1 != 0, combination&2 != 0
+					// A receipt exists only after its entry, so the first of these two events logs the payout.
+					var receiptLine string
+					logOrAddReceipt := func() {
+						if receiptLine == "" {
+							receiptLine = f.logPayout(requestID)
+						} else if hasReceipt {
+							appendLine(t, f.key.ReceiptsFile, receiptLine)
+						}
+					}
+					events = append(events, logOrAddReceipt, logOrAddReceipt)
+					if hasID {
+						events = append(events, func() { appendLine(t, f.key.ExpectedIDsFile, requestID) })
+					}
+					if rowVerb != "" {
+						events = append(events, func() { appendLine(t, f.key.ExpectedFile, rowVerb+" "+requestID) })
+					}
+					isKnown := rowVerb == "" && hasID || rowVerb == "pay" && hasReceipt
+					if !isKnown {
+						expectedIDs = append(expectedIDs, requestID)
 					}
 				}
-				events = append(events, logOrAddReceipt, logOrAddReceipt)
-				if hasID {
-					events = append(events, func() { appendLine(t, f.key.ExpectedIDsFile, requestID) })
+				for _, position := range random.Perm(len(events)) {
+					events[position]()
+					if random.IntN(3) == 0 {
+						f.restartMonitor(t)
+					}
+					if random.IntN(2) == 0 {
+						runPass(t, f.monitor)
+					}
 				}
-				if rowVerb != "" {
-					events = append(events, func() { appendLine(t, f.key.ExpectedFile, rowVerb+" "+requestID) })
+				report := runPass(t, f.monitor)
+				checkReport(t, report, nil, AlertUnknownPayout)
+				var unknownIDs []string
+				for _, payout := range f.monitor.follower.state.Unknown {
+					unknownIDs = append(unknownIDs, payout.RequestID)
 				}
-				isKnown := rowVerb == "" && hasID || rowVerb == "pay" && hasReceipt
-				if !isKnown {
-					expectedIDs = append(expectedIDs, requestID)
+				slices.Sort(unknownIDs)
+				slices.Sort(expectedIDs)
+				if !slices.Equal(unknownIDs, expectedIDs) || report.Key.UnknownCount != len(expectedIDs) || report.Key.PendingCount != 0 {
+					t.Errorf("got unknown payouts %q and key %+v, expected %q", unknownIDs, report.Key, expectedIDs)
 				}
-			}
-			for _, position := range random.Perm(len(events)) {
-				events[position]()
-				if random.IntN(3) == 0 {
-					f.restartMonitor(t)
-				}
-				if random.IntN(2) == 0 {
-					runPass(t, f.monitor)
-				}
-			}
-			report := runPass(t, f.monitor)
-			checkReport(t, report, nil, AlertUnknownPayout)
-			var unknownIDs []string
-			for _, payout := range f.monitor.follower.state.Unknown {
-				unknownIDs = append(unknownIDs, payout.RequestID)
-			}
-			slices.Sort(unknownIDs)
-			slices.Sort(expectedIDs)
-			if !slices.Equal(unknownIDs, expectedIDs) || report.Key.UnknownCount != len(expectedIDs) || report.Key.PendingCount != 0 {
-				t.Errorf("got unknown payouts %q and key %+v, expected %q", unknownIDs, report.Key, expectedIDs)
-			}
+			})
 		})
 	}
 }
@@ -118,20 +121,22 @@ func TestWithdrawnLineMakesNoLaterPayoutKnown(t *testing.T) {
 	} {
 		for order, expectedAlerts := range map[string][]AlertKind{"log,replace": nil, "replace,log": {AlertUnknownPayout}} {
 			t.Run(name+"/"+order, func(t *testing.T) {
-				f := newHistoryFixture(t)
-				writeFile(t, f.key.ExpectedIDsFile, test.ids)
-				writeFile(t, f.key.ExpectedFile, test.rows)
-				report := runPass(t, f.monitor)
-				for event := range strings.SplitSeq(order, ",") {
-					if event == "log" {
-						appendLine(t, f.key.ReceiptsFile, f.logPayout("order-1"))
-					} else {
-						writeFile(t, f.key.ExpectedIDsFile, "")
-						writeFile(t, f.key.ExpectedFile, test.laterRows)
+				logtest.Simulate(t, func(t *testing.T) {
+					f := newHistoryFixture(t)
+					writeFile(t, f.key.ExpectedIDsFile, test.ids)
+					writeFile(t, f.key.ExpectedFile, test.rows)
+					report := runPass(t, f.monitor)
+					for event := range strings.SplitSeq(order, ",") {
+						if event == "log" {
+							appendLine(t, f.key.ReceiptsFile, f.logPayout("order-1"))
+						} else {
+							writeFile(t, f.key.ExpectedIDsFile, "")
+							writeFile(t, f.key.ExpectedFile, test.laterRows)
+						}
+						report = runPass(t, f.monitor)
 					}
-					report = runPass(t, f.monitor)
-				}
-				checkReport(t, report, nil, expectedAlerts...)
+					checkReport(t, report, nil, expectedAlerts...)
+				})
 			})
 		}
 	}

@@ -37,38 +37,42 @@ func createState(t *testing.T) (*keyFixture, Config) {
 }
 
 func TestEveryFlippedBitInStateStopsMonitor(t *testing.T) {
-	_, config := createState(t)
-	for _, name := range []string{stateFileName, keysFileName} {
-		path := filepath.Join(config.StateDirectory, name)
-		intact := assert.RequireValue(os.ReadFile(path))
-		for offset := range intact {
-			if bytes.HasPrefix(intact[offset+1:], []byte("=")) {
-				continue // The last bits before the padding of base64 are no data.
+	logtest.Simulate(t, func(t *testing.T) {
+		_, config := createState(t)
+		for _, name := range []string{stateFileName, keysFileName} {
+			path := filepath.Join(config.StateDirectory, name)
+			intact := assert.RequireValue(os.ReadFile(path))
+			for offset := range intact {
+				if bytes.HasPrefix(intact[offset+1:], []byte("=")) {
+					continue // The last bits before the padding of base64 are no data.
+				}
+				damaged := bytes.Clone(intact)
+				// Bit 5 of a name changes only its case, which keeps its meaning.
+				damaged[offset] ^= 1 << (offset % 5)
+				writeFile(t, path, string(damaged))
+				if m, err := New(config); err == nil {
+					m.Close()
+					t.Fatalf("%s loads with a flipped bit at offset %d:\n%s", name, offset, damaged)
+				} else if !strings.Contains(err.Error(), name) {
+					t.Fatalf("got error %v, expected it to name %s", err, name)
+				}
 			}
-			damaged := bytes.Clone(intact)
-			// Bit 5 of a name changes only its case, which keeps its meaning.
-			damaged[offset] ^= 1 << (offset % 5)
-			writeFile(t, path, string(damaged))
-			if m, err := New(config); err == nil {
-				m.Close()
-				t.Fatalf("%s loads with a flipped bit at offset %d:\n%s", name, offset, damaged)
-			} else if !strings.Contains(err.Error(), name) {
-				t.Fatalf("got error %v, expected it to name %s", err, name)
-			}
+			writeFile(t, path, string(intact))
 		}
-		writeFile(t, path, string(intact))
-	}
+	})
 }
 
 func TestUserMayDeleteUnconfirmedCheckpointFromState(t *testing.T) {
 	t.Parallel()
-	f, config := createState(t)
-	path := filepath.Join(config.StateDirectory, stateFileName)
-	var fields map[string]json.RawMessage
-	assert.RequireNoError(t, json.Unmarshal(assert.RequireValue(os.ReadFile(path)), &fields))
-	fields["unconfirmed"] = json.RawMessage("[]")
-	writeFile(t, path, string(assert.RequireValue(json.Marshal(fields))))
-	checkReport(t, runOnce(t, f.Cluster, config), nil, AlertUnknownPayout)
+	logtest.Simulate(t, func(t *testing.T) {
+		f, config := createState(t)
+		path := filepath.Join(config.StateDirectory, stateFileName)
+		var fields map[string]json.RawMessage
+		assert.RequireNoError(t, json.Unmarshal(assert.RequireValue(os.ReadFile(path)), &fields))
+		fields["unconfirmed"] = json.RawMessage("[]")
+		writeFile(t, path, string(assert.RequireValue(json.Marshal(fields))))
+		checkReport(t, runOnce(t, f.Cluster, config), nil, AlertUnknownPayout)
+	})
 }
 
 // loadReleasedConfig copies the state that the release with version 1 of the files wrote on a real
@@ -149,133 +153,143 @@ func TestReleasedFixtureSearchesItsChainForListedPayoutWithoutReceipt(t *testing
 // A thief has taken the listed ID "second", so the merchant has no receipt of it. The merchant
 // has removed "first" from its files.
 func TestReleasedStateReportsListedPayoutWithoutReceipt(t *testing.T) {
-	f := newKeyFixture(t)
-	f.key.ExpectedFile = f.setUpFiles(t)
-	view, config := f.log.Publish(), Config{Keys: f.key, StateDirectory: t.TempDir()}
-	writeFile(t, f.key.ExpectedFile, "refund second,pay third,pay unsent")
-	writeFile(t, f.key.ReceiptsFile, string(view.CreateReceipt(f.indexes[2]).AppendJSON(nil)))
-	runOnce(t, f.Cluster, Config{StateDirectory: config.StateDirectory})
-	released := savedKeys{Version: 1, IsMatched: true, Keys: map[string]*keyState{
-		"key-1": {KeyReport: KeyReport{ID: "key-1", EntryCount: 3, CompleteSize: view.Size}, HeadIndex: f.indexes[2]},
-	}}
-	writeFile(t, filepath.Join(config.StateDirectory, keysFileName), string(assert.RequireValue(json.Marshal(released))))
+	logtest.Simulate(t, func(t *testing.T) {
+		f := newKeyFixture(t)
+		f.key.ExpectedFile = f.setUpFiles(t)
+		view, config := f.log.Publish(), Config{Keys: f.key, StateDirectory: t.TempDir()}
+		writeFile(t, f.key.ExpectedFile, "refund second,pay third,pay unsent")
+		writeFile(t, f.key.ReceiptsFile, string(view.CreateReceipt(f.indexes[2]).AppendJSON(nil)))
+		runOnce(t, f.Cluster, Config{StateDirectory: config.StateDirectory})
+		released := savedKeys{Version: 1, IsMatched: true, Keys: map[string]*keyState{
+			"key-1": {KeyReport: KeyReport{ID: "key-1", EntryCount: 3, CompleteSize: view.Size}, HeadIndex: f.indexes[2]},
+		}}
+		writeFile(t, filepath.Join(config.StateDirectory, keysFileName), string(assert.RequireValue(json.Marshal(released))))
 
-	// The comparison outlasts a run in which the chain is unavailable.
-	f.Serve(protocol.AllParties, logtest.RoutePrefix("/chain/", http.NotFoundHandler(), view))
-	checkReport(t, runOnce(t, f.Cluster, config), view, AlertUnverified)
-	f.Serve(protocol.AllParties, view)
-	for range 2 {
-		report := runOnce(t, f.Cluster, config)
-		checkReport(t, report, view, AlertUnknownPayout)
-		if report.Key.UnknownCount != 1 || report.Key.EntryCount != 3 {
-			t.Errorf("got %+v, expected 3 entries of which 1 is unknown", report.Key)
+		// The comparison outlasts a run in which the chain is unavailable.
+		f.Serve(protocol.AllParties, logtest.RoutePrefix("/chain/", http.NotFoundHandler(), view))
+		checkReport(t, runOnce(t, f.Cluster, config), view, AlertUnverified)
+		f.Serve(protocol.AllParties, view)
+		for range 2 {
+			report := runOnce(t, f.Cluster, config)
+			checkReport(t, report, view, AlertUnknownPayout)
+			if report.Key.UnknownCount != 1 || report.Key.EntryCount != 3 {
+				t.Errorf("got %+v, expected 3 entries of which 1 is unknown", report.Key)
+			}
 		}
-	}
-	f.checkListed(t, "second!")
+		f.checkListed(t, "second!")
+	})
 }
 
 // The released monitor accepted all three entries by their IDs. Their rows reach the payout file only after the upgrade.
 func TestReleasedStateIsComparedWithRowsAddedLater(t *testing.T) {
-	f := newKeyFixture(t)
-	f.key.ExpectedFile = f.setUpFiles(t)
-	view, config := f.log.Publish(), Config{Keys: f.key, StateDirectory: t.TempDir()}
-	receipts := strings.SplitAfter(string(assert.RequireValue(os.ReadFile(f.key.ReceiptsFile))), "\n")
-	runOnce(t, f.Cluster, Config{StateDirectory: config.StateDirectory})
-	released := savedKeys{Version: 1, IsMatched: true, Keys: map[string]*keyState{
-		"key-1": {KeyReport: KeyReport{ID: "key-1", EntryCount: 3, CompleteSize: view.Size}, HeadIndex: f.indexes[2]},
-	}}
-	writeFile(t, filepath.Join(config.StateDirectory, keysFileName), string(assert.RequireValue(json.Marshal(released))))
-	f.key.ReadExpected = readMessageLines
-	for _, step := range []struct {
-		rows, receipts       string
-		expectedUnknownCount int
-	}{
-		{"", "", 0},
-		{"pay first\n", receipts[0], 0},
-		{"refund second\n", receipts[1], 1},
-		{"refund second\nrefund third\n", receipts[1], 2},
-		{"refund second\nrefund third\n", receipts[1], 2},
-		{"pay second\npay third\n", receipts[1] + receipts[2], 0},
-	} {
-		writeFile(t, f.key.ExpectedFile, step.rows)
-		writeFile(t, f.key.ReceiptsFile, step.receipts)
-		if report := runOnce(t, f.Cluster, config); report.Key.UnknownCount != step.expectedUnknownCount || report.HasAlert(AlertUnverified) {
-			t.Fatalf("rows %q: got alerts %+v, expected %d unknown payouts", step.rows, report.Alerts, step.expectedUnknownCount)
+	logtest.Simulate(t, func(t *testing.T) {
+		f := newKeyFixture(t)
+		f.key.ExpectedFile = f.setUpFiles(t)
+		view, config := f.log.Publish(), Config{Keys: f.key, StateDirectory: t.TempDir()}
+		receipts := strings.SplitAfter(string(assert.RequireValue(os.ReadFile(f.key.ReceiptsFile))), "\n")
+		runOnce(t, f.Cluster, Config{StateDirectory: config.StateDirectory})
+		released := savedKeys{Version: 1, IsMatched: true, Keys: map[string]*keyState{
+			"key-1": {KeyReport: KeyReport{ID: "key-1", EntryCount: 3, CompleteSize: view.Size}, HeadIndex: f.indexes[2]},
+		}}
+		writeFile(t, filepath.Join(config.StateDirectory, keysFileName), string(assert.RequireValue(json.Marshal(released))))
+		f.key.ReadExpected = readMessageLines
+		for _, step := range []struct {
+			rows, receipts       string
+			expectedUnknownCount int
+		}{
+			{"", "", 0},
+			{"pay first\n", receipts[0], 0},
+			{"refund second\n", receipts[1], 1},
+			{"refund second\nrefund third\n", receipts[1], 2},
+			{"refund second\nrefund third\n", receipts[1], 2},
+			{"pay second\npay third\n", receipts[1] + receipts[2], 0},
+		} {
+			writeFile(t, f.key.ExpectedFile, step.rows)
+			writeFile(t, f.key.ReceiptsFile, step.receipts)
+			if report := runOnce(t, f.Cluster, config); report.Key.UnknownCount != step.expectedUnknownCount || report.HasAlert(AlertUnverified) {
+				t.Fatalf("rows %q: got alerts %+v, expected %d unknown payouts", step.rows, report.Alerts, step.expectedUnknownCount)
+			}
 		}
-	}
+	})
 }
 
 func TestRecheckEndsAtItsLimitUnlessARowLacksItsReceipt(t *testing.T) {
 	t.Parallel()
-	f := newKeyFixture(t)
-	f.addPages(1)
-	f.key.ExpectedFile = f.setUpFiles(t)
-	view, headIndex := f.log.Publish(), f.log.Keys["key-1"].HeadIndex
-	f.Serve(protocol.AllParties, logtest.RoutePrefix(fmt.Sprintf("/chain/%d/", f.indexes[2]), http.NotFoundHandler(), view))
-	// With boundaryCount other payouts, the first page brings the list to exactly maxUncomparedPayouts.
-	const boundaryCount = maxUncomparedPayouts - protocol.ChainPageSize
-	for _, test := range []struct {
-		needsFullRecheck, expectsSecondPage bool
-		otherIndex                          uint64
-		otherCount                          int
-	}{
-		{false, false, headIndex + 1, maxUncomparedPayouts - 1},
-		{false, false, headIndex + 1, boundaryCount},
-		{false, true, headIndex + 1, boundaryCount - 1},
-		{true, true, headIndex + 1, maxUncomparedPayouts - 1},
-		{false, true, 1, maxUncomparedPayouts - 1},
-	} {
-		m := newTestMonitor(t, f.Cluster, Config{Keys: f.key})
-		key := m.follower.keys[0]
-		key.RecheckIndex, key.NeedsFullRecheck = headIndex, test.needsFullRecheck
-		m.follower.state.Uncompared = slices.Repeat([]*KeyEntry{{Index: test.otherIndex}}, test.otherCount)
-		m.follower.mutex.Lock()
-		err := m.follower.recheckChain(t.Context(), key, view.Checkpoint)
-		m.follower.mutex.Unlock()
-		expectedCount := test.otherCount + protocol.ChainPageSize
-		if hasRequestedSecondPage := err != nil; hasRequestedSecondPage != test.expectsSecondPage || len(m.follower.state.Uncompared) != expectedCount {
-			t.Errorf("%+v: got error %v and %d IDs, expected %d IDs", test, err, len(m.follower.state.Uncompared), expectedCount)
+	logtest.Simulate(t, func(t *testing.T) {
+		f := newKeyFixture(t)
+		f.addPages(1)
+		f.key.ExpectedFile = f.setUpFiles(t)
+		view, headIndex := f.log.Publish(), f.log.Keys["key-1"].HeadIndex
+		f.Serve(protocol.AllParties, logtest.RoutePrefix(fmt.Sprintf("/chain/%d/", f.indexes[2]), http.NotFoundHandler(), view))
+		// With boundaryCount other payouts, the first page brings the list to exactly maxUncomparedPayouts.
+		const boundaryCount = maxUncomparedPayouts - protocol.ChainPageSize
+		for _, test := range []struct {
+			needsFullRecheck, expectsSecondPage bool
+			otherIndex                          uint64
+			otherCount                          int
+		}{
+			{false, false, headIndex + 1, maxUncomparedPayouts - 1},
+			{false, false, headIndex + 1, boundaryCount},
+			{false, true, headIndex + 1, boundaryCount - 1},
+			{true, true, headIndex + 1, maxUncomparedPayouts - 1},
+			{false, true, 1, maxUncomparedPayouts - 1},
+		} {
+			m := newTestMonitor(t, f.Cluster, Config{Keys: f.key})
+			key := m.follower.keys[0]
+			key.RecheckIndex, key.NeedsFullRecheck = headIndex, test.needsFullRecheck
+			m.follower.state.Uncompared = slices.Repeat([]*KeyEntry{{Index: test.otherIndex}}, test.otherCount)
+			m.follower.mutex.Lock()
+			err := m.follower.recheckChain(t.Context(), key, view.Checkpoint)
+			m.follower.mutex.Unlock()
+			expectedCount := test.otherCount + protocol.ChainPageSize
+			if hasRequestedSecondPage := err != nil; hasRequestedSecondPage != test.expectsSecondPage || len(m.follower.state.Uncompared) != expectedCount {
+				t.Errorf("%+v: got error %v and %d IDs, expected %d IDs", test, err, len(m.follower.state.Uncompared), expectedCount)
+			}
 		}
-	}
+	})
 }
 
 func TestMissingCheckpointBesideKeysStopsMonitor(t *testing.T) {
 	t.Parallel()
-	_, config := createState(t)
-	assert.RequireNoError(t, os.Remove(filepath.Join(config.StateDirectory, stateFileName)))
-	for _, config.Keys = range []*KeyConfig{nil, config.Keys} {
-		_, err := New(config)
-		assert.CheckErrorText(t, err, "monitor.json is missing")
-	}
-	// Version 1 wrote only this file if no party had ever answered.
-	writeFile(t, filepath.Join(config.StateDirectory, keysFileName), `{"version": 1, "keys": {"key-1": {"key_id": "key-1"}}}`)
-	assert.RequireValue(New(config)).Close()
+	logtest.Simulate(t, func(t *testing.T) {
+		_, config := createState(t)
+		assert.RequireNoError(t, os.Remove(filepath.Join(config.StateDirectory, stateFileName)))
+		for _, config.Keys = range []*KeyConfig{nil, config.Keys} {
+			_, err := New(config)
+			assert.CheckErrorText(t, err, "monitor.json is missing")
+		}
+		// Version 1 wrote only this file if no party had ever answered.
+		writeFile(t, filepath.Join(config.StateDirectory, keysFileName), `{"version": 1, "keys": {"key-1": {"key_id": "key-1"}}}`)
+		assert.RequireValue(New(config)).Close()
+	})
 }
 
 func TestDamagedOrForeignReleasedStateStopsMonitor(t *testing.T) {
-	for _, test := range []struct{ name, intact, damaged string }{
-		{keysFileName, `"unknown_count": 1`, `"unknown_count": 0`},
-		{keysFileName, `"pending_count": 1`, `"pending_count": 0`},
-		{keysFileName, `"pending": [`, `"qending": [`},
-		{stateFileName, `"checkpoint"`, `"checkqoint"`},
-		{stateFileName, `\n1000000\n`, `\n1000001\n`},
-		{"latest-policy.txt", "witness party-1", "vitness party-1"},
-	} {
-		config := loadReleasedConfig(t)
-		path := filepath.Join(config.StateDirectory, test.name)
-		writeFile(t, path, strings.Replace(string(assert.RequireValue(os.ReadFile(path))), test.intact, test.damaged, 1))
-		_, err := New(config)
-		assert.CheckErrorText(t, err, "damaged")
-	}
+	logtest.Simulate(t, func(t *testing.T) {
+		for _, test := range []struct{ name, intact, damaged string }{
+			{keysFileName, `"unknown_count": 1`, `"unknown_count": 0`},
+			{keysFileName, `"pending_count": 1`, `"pending_count": 0`},
+			{keysFileName, `"pending": [`, `"qending": [`},
+			{stateFileName, `"checkpoint"`, `"checkqoint"`},
+			{stateFileName, `\n1000000\n`, `\n1000001\n`},
+			{"latest-policy.txt", "witness party-1", "vitness party-1"},
+		} {
+			config := loadReleasedConfig(t)
+			path := filepath.Join(config.StateDirectory, test.name)
+			writeFile(t, path, strings.Replace(string(assert.RequireValue(os.ReadFile(path))), test.intact, test.damaged, 1))
+			_, err := New(config)
+			assert.CheckErrorText(t, err, "damaged")
+		}
 
-	f := newKeyFixture(t)
-	f.Serve(protocol.AllParties, f.log.Publish())
-	config := Config{Keys: f.key, StateDirectory: t.TempDir()}
-	runOnce(t, f.Cluster, config)
-	assert.RequireNoError(t, os.Remove(filepath.Join(config.StateDirectory, stateFileName)))
-	config.Client = loadReleasedConfig(t).Client
-	_, err := New(config)
-	assert.CheckErrorText(t, err, "another policy")
+		f := newKeyFixture(t)
+		f.Serve(protocol.AllParties, f.log.Publish())
+		config := Config{Keys: f.key, StateDirectory: t.TempDir()}
+		runOnce(t, f.Cluster, config)
+		assert.RequireNoError(t, os.Remove(filepath.Join(config.StateDirectory, stateFileName)))
+		config.Client = loadReleasedConfig(t).Client
+		_, err := New(config)
+		assert.CheckErrorText(t, err, "another policy")
+	})
 }
 
 func TestFullListOfUncomparedPayoutsKeepsTheNewest(t *testing.T) {

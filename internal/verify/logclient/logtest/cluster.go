@@ -42,19 +42,28 @@ type Cluster struct {
 // partyKey is the context key of the party that received a request.
 type partyKey struct{}
 
-// NewCluster starts servers that answer with status 503. All clusters of a process have the same keys.
-func NewCluster(t testing.TB) *Cluster {
+// NewCluster starts servers on loopback that answer with status 503. All clusters of a process have the same keys.
+func NewCluster(t testing.TB) *Cluster { return newCluster(t, serveOnLoopback) }
+
+// NewMemoryCluster is NewCluster with the servers of ServeInMemory.
+func NewMemoryCluster(t testing.TB) *Cluster { return newCluster(t, ServeInMemory) }
+
+func serveOnLoopback(t testing.TB, handler http.Handler) string {
+	server := httptest.NewServer(handler)
+	t.Cleanup(func() {
+		server.CloseClientConnections()
+		server.Close()
+	})
+	return server.URL
+}
+
+func newCluster(t testing.TB, startServer func(testing.TB, http.Handler) (url string)) *Cluster {
 	c := &Cluster{Cluster: protocoltest.NewCluster(origin), RulesVersion: protocol.MaxBlockVersion, t: t, generatedKeys: getSharedKeys(t)}
 	c.Serve(protocol.AllParties, NewStatusHandler(http.StatusServiceUnavailable))
 	for _, party := range protocol.AllParties.ListMembers() {
-		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		c.Genesis.GetParty(party).PublicURL = startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			(*c.handlers[party-1].Load()).ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), partyKey{}, party)))
 		}))
-		t.Cleanup(func() {
-			server.CloseClientConnections()
-			server.Close()
-		})
-		c.Genesis.GetParty(party).PublicURL = server.URL
 	}
 	c.PolicyText = cosign.FormatPolicy(c.Genesis, c.keys[""].group.PublicKey[:])
 	var err error

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/purlane/custody/internal/config"
@@ -187,6 +188,8 @@ type View struct {
 	Keys       map[string]logserver.Key
 	Namespaces map[string]Namespace
 	log        *Log
+	// getSummary returns the summary before EditSummary. It replays the proposals only once.
+	getSummary func() governance.Summary
 	// servers holds the server of party i at index i-1.
 	servers [protocol.PartyCount]*logserver.Server
 }
@@ -205,6 +208,10 @@ func (l *Log) PublishAs(cosigners protocol.PartySet, at time.Time) *View {
 	l.storeEntries()
 	view := &View{Checkpoint: receipt.Checkpoint{Origin: l.cluster.Genesis.Origin}, Keys: maps.Clone(l.Keys), Namespaces: maps.Clone(l.Namespaces), log: l}
 	view.Size, view.Root = l.Store.GetTreeHead()
+	view.getSummary = sync.OnceValue(func() governance.Summary {
+		governanceState := viewSource{view: view}.replayProposals()
+		return governance.Summary{Epoch: governanceState.GetMembership().Epoch, RulesVersion: governanceState.GetRulesVersion(), Voids: governanceState.ListVoids()}
+	})
 	view.Note = l.cluster.SignCheckpoint(view.Size, view.Root, cosigners, at)
 	for _, party := range protocol.AllParties.ListMembers() {
 		view.servers[party-1] = logserver.New(l.Store, viewSource{view, party}, l.cluster.Genesis, config.PublicBandwidth{}, slog.New(slog.DiscardHandler), nil)
@@ -312,8 +319,8 @@ func (s viewSource) replayProposals() *governance.State {
 }
 
 func (s viewSource) SignSummary(size uint64) governance.Summary {
-	governanceState := s.replayProposals()
-	summary := governance.Summary{Epoch: governanceState.GetMembership().Epoch, RulesVersion: governanceState.GetRulesVersion(), Voids: governanceState.ListVoids()}
+	summary := s.view.getSummary()
+	summary.Voids = slices.Clone(summary.Voids)
 	if s.view.EditSummary != nil {
 		s.view.EditSummary(&summary)
 	}
