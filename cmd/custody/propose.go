@@ -270,7 +270,7 @@ func (c *withdrawKeysCommand) Run(ctx context.Context, propose *proposeCommand) 
 
 type setPrefixCommand struct {
 	Submitter string `arg:"" help:"Submitter ID."`
-	Prefix    string `arg:"" help:"The start of its new request IDs, or '' for any."`
+	Prefix    string `arg:"" help:"The start of its new request IDs, or an empty argument for any."`
 }
 
 func (c *setPrefixCommand) Run(ctx context.Context, propose *proposeCommand) error {
