@@ -22,7 +22,7 @@ import (
 var (
 	staleLine      = regexp.MustCompile(`recovery state changed.*"stale":true`)
 	caughtUpLine   = regexp.MustCompile(`recovery state changed.*"caught_up":true`)
-	corruptionLine = regexp.MustCompile(`the vote log is corrupt|truncating the block store|discarding the snapshot`)
+	corruptionLine = regexp.MustCompile(`the vote log is damaged|truncating the block store|discarding the snapshot`)
 )
 
 func (r *run) requireLogLine(logs cluster.FollowedLogs, expected *regexp.Regexp) {

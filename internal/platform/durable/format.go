@@ -8,7 +8,7 @@ import (
 )
 
 // ErrCorrupt reports stored data that is missing, unreadable or fails its checksum.
-var ErrCorrupt = errors.New("stored data is corrupt")
+var ErrCorrupt = errors.New("stored data is damaged")
 
 // ErrUnsupportedVersion reports an intact file of another version of its format.
 var ErrUnsupportedVersion = errors.New("unsupported format version")

@@ -37,7 +37,7 @@ func OpenVoteLog(dataDirectory string, logger *slog.Logger) (*durable.RecordLog,
 	path := GetVoteLogPath(dataDirectory)
 	log, records, err := durable.OpenRecordLog(path)
 	if errors.Is(err, durable.ErrCorrupt) {
-		logger.Error("the vote log is corrupt; recovering as from an empty disk", "error", err)
+		logger.Error("the vote log is damaged; recovering as from an empty disk", "error", err)
 		if err = os.Rename(path, path+".corrupt"); err == nil {
 			log, records, err = durable.OpenRecordLog(path)
 		}

@@ -45,7 +45,7 @@
 //
 //   - progress has the blocks that are yet to be fetched, the position of the scrubber, the
 //     archived heights, and the cluster and party that own the store.
-//   - corrupt has the ranges that are not repaired yet.
+//   - damaged has the corrupt ranges that are not repaired yet.
 //   - attachment-list has the indexes of the attachments, with the tree head that they cover.
 //   - checkpoint has a cosigned checkpoint that covers all ceremony entries, so that after a start
 //     the signers can rebuild their shares while the replica catches up. If it is unusable, or a
@@ -106,7 +106,7 @@
 //   - After a crash, the chain ends before its first incomplete block.
 //   - If a run or the manifest of the index is missing, the entries from the first affected one are
 //     indexed again.
-//   - If progress or corrupt is unusable, all blocks up to the snapshot count as missing until they
+//   - If progress or damaged is unusable, all blocks up to the snapshot count as missing until they
 //     are verified or fetched.
 //   - If a snapshot is corrupt, the previous one is used. Without any, the chain is replayed or a
 //     peer's snapshot is taken. A snapshot that fails with EIO stays on disk until a later one is

@@ -158,7 +158,7 @@ func (s *snapshotSet) loadSnapshots(hasClusterMismatch func(state []byte) bool) 
 			continue
 		}
 		if filepath.Ext(path) == snapshotExtension {
-			s.logger.Warn("discarding the snapshot, which is corrupt or of another cluster", "path", path)
+			s.logger.Warn("discarding the snapshot, which is damaged or of another cluster", "path", path)
 			s.discardedFiles = errors.Join(s.discardedFiles, durable.NewCorruptError("%s fails its checksum, lacks an intact page, or is of another cluster", path))
 		}
 		if s.peers != nil {
