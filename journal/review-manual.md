@@ -12,7 +12,7 @@ The Python client ran from the checkout, because no package index was available 
 
 ## Paying twice
 
-The runbook's steps for a request ID conflict [paid twice in three cases](bugs/reused-id-rule-pays-twice.md). The first was reproduced by hand with private payouts, and all three in a test.
+The runbook's steps for a request ID conflict [paid twice in three cases](bugs/reused-id-rule-pays-twice.md). The first was reproduced at the command line with private payouts, and all three in a test.
 
 ## What the reader got wrong, or read twice
 
