@@ -45,3 +45,28 @@ These statements still hold, and are restored:
 - A program that ignores `uncompared_void_payout` never pays that payout. The octal `--expect-count` concerned the platform, and not the bank.
 
 Details that an error message or `--help` states where they apply stay out of the manual, such as the causes for which `set-keys` refuses a list.
+
+## A second reading, against the code
+
+A second model tried the rest in a fresh clone: `custody demo`, the upgrade from `9c60989`, an S3 archive on SeaweedFS, both clients and the PostgreSQL worker. All worked.
+The Python client was installed without an index, beside Debian's libraries. The archive reached `working`, but no segment filled. The units pass `systemd-analyze verify`, and none was started.
+
+It compared the manual's flags with `--help`, its metrics with `/metrics`, its limits and format versions with the constants, and twenty commands' output with that of `9c60989`.
+It read the code of the ledger, the gateway's routes, governance, reconciliation and the configuration. For the design pages it checked constants and names, and not the proofs. It repeated no measurement.
+
+| The manual said | The product |
+|---|---|
+| Offline verifiers need no upgrade. | Those of `9c60989` rejected all 12 sample receipts, because those are private payouts. |
+| After `bank refuse` has stopped at an imported ID, `accept` pays no old family. | Only a successor waits. A first ledger can still pay the payout. |
+| `--accept-value` and `--accept-account` permit an unusual account. | Neither applies to a private payout. |
+| After a lost blinding secret, create a new one. | A SIGHUP refuses that file, so each gateway needs a restart. |
+| A backend can use the Go SDK in place of a client. | The SDK builds no private payout, so the parties would see each payee. |
+| A replacement needs its first payout's beneficiary or account. | If the first payout is private, it needs the whole instruction. |
+| The new readers work with old parties. | `monitor --key` then downloads the log, and a ledger with imported IDs can stop. |
+| `pip install custody/clients/python` | The guides run in the clone, where `custody` is the program. Debian's `pip` also needs a virtual environment. |
+| Copy the unit, and enable it. | The units run `/usr/local/bin/custody`, which no step installed. |
+
+The reference also lacked the cause `joining`, the names that three signed statements hash, and several limits. The help of `set-prefix` printed `''` as one typographic quote.
+
+Messages now call stored data *damaged*, as the metrics and `/status` of `9c60989` do. The other choice, *corrupt* everywhere, would have renamed those.
+The spool's warning and the suffix `.corrupt` keep their word, because that release documents them. Identifiers keep it too.
