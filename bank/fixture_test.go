@@ -144,7 +144,7 @@ func parseEntry(entry logclient.ChainEntry) receipt.RequestEntry {
 	return assert.RequireValue(receipt.ParseRequestEntry(entry.Data))
 }
 
-func (s *service) FindRequest(_ context.Context, requestID string) (*logclient.ChainEntry, error) {
+func (s *service) FindRequest(_ context.Context, requestID string, _ uint64) (*logclient.ChainEntry, error) {
 	for _, entry := range s.entries {
 		if string(parseEntry(entry).RequestID) == requestID {
 			return &entry, nil

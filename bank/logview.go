@@ -23,7 +23,7 @@ const (
 // publicLog is the part of logclient.Client that a ledger uses.
 type publicLog interface {
 	FetchPrefix(ctx context.Context, older, newer receipt.Checkpoint, sources logclient.Sources) (logclient.Prefix, error)
-	FindRequest(ctx context.Context, requestID string) (*logclient.ChainEntry, error)
+	FindRequest(ctx context.Context, requestID string, size uint64) (*logclient.ChainEntry, error)
 	FetchSignedHeads(ctx context.Context, size uint64, keyIDs []string) []logclient.Answer[[]uint64]
 	FetchNamespace(ctx context.Context, prefix string) (*logclient.Namespace, error)
 	WalkChain(ctx context.Context, chain logclient.ChainRange, visit func([]logclient.ChainEntry) error) error
@@ -44,6 +44,8 @@ type logView struct {
 
 	// hasQuorum is false if the parties have proven no head.
 	hasQuorum bool
+	// openedSize is the size of the first head, or 0 without a quorum.
+	openedSize uint64
 	// headMutex guards head, the latest checkpoint that the parties have proven to be current.
 	headMutex sync.Mutex
 	head      receipt.Checkpoint
@@ -56,7 +58,7 @@ type logView struct {
 func (l *Ledger) openView(ctx context.Context, state *logclient.CurrentState, options logclient.Options) (view *logView, err error) {
 	view = &logView{ledger: l, verifier: receipt.NewVerifier(state.Policy), policy: state.Policy, options: options, hasQuorum: state.Checkpoint != nil}
 	if view.hasQuorum {
-		view.head = state.Checkpoint.Checkpoint
+		view.head, view.openedSize = state.Checkpoint.Checkpoint, state.Checkpoint.Size
 	}
 	if view.prefixChecks, err = lru.New[string, *prefixCheck](prefixCacheSize); err != nil {
 		return nil, err
@@ -79,6 +81,11 @@ func (v *logView) closeLog() {
 func (v *logView) abortRequests(err error) error {
 	v.cancel(err)
 	return context.Cause(v.ctx)
+}
+
+// findRequest returns the request entry of requestID, or nil if the log had none when the view was opened.
+func (v *logView) findRequest(requestID string) (*logclient.ChainEntry, error) {
+	return v.log.FindRequest(v.ctx, requestID, v.openedSize)
 }
 
 // prefixCheck says whether a receipt's checkpoint belongs to the current log. Signatures do

@@ -78,7 +78,7 @@ func (l *Ledger) RecordReturnsWithOptions(ctx context.Context, options ReturnOpt
 		}
 		if paid.batch == 0 {
 			// A replacement names the logged ID, so a return under another spelling permits none.
-			if entry, err := view.log.FindRequest(ctx, requestID); err != nil {
+			if entry, err := view.findRequest(requestID); err != nil {
 				return 0, fmt.Errorf("no return is recorded, because the parties have not said whether request_id %q is in the log: %w", requestID, err)
 			} else if entry == nil {
 				return 0, fmt.Errorf("request_id %q matches the import but is not in the log, so no return is recorded; pass the ID as its receipt has it, with the same letter case and leading zeros", requestID)

@@ -77,7 +77,7 @@ func (v *logView) findOtherSpellings(requestID string) (payments []*payment, unl
 			return nil, "", err
 		}
 		if paid != nil && paid.isBareID {
-			logged, err := v.log.FindRequest(v.ctx, spelling)
+			logged, err := v.findRequest(spelling)
 			if err != nil {
 				return nil, "", v.abortRequests(err)
 			}
@@ -103,7 +103,7 @@ func (v *logView) findPaidSpellings(firstID string) ([]*payment, error) {
 		if spelling == firstID {
 			continue
 		}
-		logged, err := v.log.FindRequest(v.ctx, spelling)
+		logged, err := v.findRequest(spelling)
 		if err != nil {
 			return nil, v.abortRequests(err)
 		} else if logged == nil {

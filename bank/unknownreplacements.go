@@ -68,8 +68,13 @@ func (s *replacementSearch) addFamily(firstID string, signed *receipt.Receipt) (
 	}
 	first := &logclient.ChainEntry{Index: signed.Proof.Index, Data: signed.Entry}
 	if signed.RequestID != firstID {
-		if first, err = s.log.FindRequest(s.ctx, firstID); first == nil {
+		if first, err = s.findRequest(firstID); err != nil {
 			return err
+		} else if first == nil {
+			// Before block version 5, a replacement needed no logged first payout, and a proxy can answer with
+			// another spelling of a UUID from that time. So any entry of the key may belong to the family.
+			s.oldestByKey[signed.KeyID] = firstPayout{requestID: firstID}
+			return nil
 		}
 	}
 	entry, err := receipt.ParseRequestEntry(first.Data)

@@ -4,12 +4,16 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net/http"
 	"path/filepath"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/purlane/custody/internal/verify/logclient"
+	"github.com/purlane/custody/internal/verify/logclient/logtest"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )
@@ -68,6 +72,38 @@ func TestReplacementImportedAsIDBlocksRefusal(t *testing.T) {
 		assert.CheckErrorText(t, err, mayReplaceFirst)
 	}
 	assert.RequireValue(b.recordRefusals(0, s.signPayout("later")))
+}
+
+func TestReplacementImportedAsIDBlocksRefusalOfUnloggedFirstPayout(t *testing.T) {
+	s := newService(t)
+	s.signPayout("unrelated")
+	replaceFirst := func(p *receipt.Payout) { p.Replaces = "first" }
+	s.signPayout("second", replaceFirst)
+	_, err := s.createBank(t, ownBank, ownKeys, "second").recordRefusals(0, s.signPayout("third", replaceFirst))
+	assert.CheckErrorText(t, err, mayReplaceFirst)
+}
+
+// If the imported ID seemed unlogged, it would stand for the unpaid payout.
+func TestProxyCannotHideImportedID(t *testing.T) {
+	b := newService(t).createBank(t, ownBank, ownKeys, "ORDER-8")
+	log := b.NewLog()
+	addPayout(log, "backend", "ORDER-8")
+	unpaid := addPayout(log, "backend", "order-8")
+	view := log.Publish()
+	var requestedSize atomic.Uint64
+	recordSize := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		requestedSize.Store(assert.RequireValue(strconv.ParseUint(strings.Split(request.URL.Path, "/")[2], 10, 64)))
+		writer.WriteHeader(http.StatusConflict)
+	})
+	proxy := logtest.RoutePrefix("/lookup/request/", http.NotFoundHandler(), logtest.RoutePrefix("/absence/", recordSize, view))
+	_, err := b.acceptFromParties(proxy, view.CreateReceipt(unpaid))
+	assert.CheckErrorText(t, err, `lookup of request_id "ORDER-8" with a signed absence`)
+	if requestedSize.Load() != view.Size {
+		t.Errorf("the ledger asked for an absence at size %d, expected %d", requestedSize.Load(), view.Size)
+	}
+	if outcomes := assert.RequireValue(b.acceptFromParties(view, view.CreateReceipt(unpaid))); outcomes[0] != accepted {
+		t.Errorf("outcome without the proxy is %q, expected %q", outcomes[0], accepted)
+	}
 }
 
 func TestImportedIDThatCannotReplaceAPayoutDoesNotStopIt(t *testing.T) {

@@ -61,7 +61,7 @@ func (v *logView) findVariant(requestID string) (line string, isLogged bool, err
 // findChangedLine skips the lines that mean themselves, because they were logged IDs when the bank listed them.
 func (v *logView) findChangedLine(lines []string) (line string, isLogged bool, err error) {
 	for _, line := range lines {
-		logged, err := v.log.FindRequest(v.ctx, line)
+		logged, err := v.findRequest(line)
 		if err != nil {
 			return "", false, v.abortRequests(err)
 		}

@@ -145,3 +145,9 @@ A model that did not write the [rule](credit-rule.md) judged the tests that chan
 | `TestColdStartWithDelayedPingsKeepsLatency` is no expected failure any more. | Stricter, with the same limit and a second link delay. It fails if the estimate of a commit's queueing counts without a measured wait. It passes without slow start, whose doubling the two tests of slowing disks require. |
 | `TestClientsThatStartTogetherShareOneWindow` expects 2,400 credits instead of 2,048. | As strict. It tests the division of that constant. |
 | The model's clients have different gaps. | It follows the product, and the fractions are fixed. But the model sets them itself, so it would not notice if the dispatcher stopped drawing one. |
+
+## Not yet reviewed
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestRequestLookupEndsAtAProofButNotAtADenial`, in "Require a signed absence for a bank's lookups" | Its last step gets the parties' signed absences instead of seven answers with status 404. | Taking those for an absence was [the bug](bugs/bank-trusts-unsigned-absence.md). `TestProxyCannotHideRequest` now requires an error for them. |

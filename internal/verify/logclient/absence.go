@@ -25,15 +25,7 @@ func (c *Client) ProveRequestID(ctx context.Context, requestID string, size uint
 
 func (c *Client) pollOwners(ctx context.Context, requestID string, size uint64) (owner *ProvenEntry, absentAt receipt.WitnessSet, err error) {
 	answers := fetchFromAll(ctx, c, func(ctx context.Context, source *party) (*ProvenEntry, error) {
-		owner, err := c.fetchOwner(ctx, source, requestID)
-		if !errors.Is(err, ErrNotFound) {
-			return owner, err
-		}
-		absence, err := fetchWhenPublished[cosign.Absence](ctx, c, source, fmt.Sprintf("/absence/%d/%s", size, escapeID(requestID)))
-		if err == nil && !absence.IsSignedBy(c.policy.Witnesses[source.witness].Key.PublicKey, c.policy.Log.Name, size, requestID) {
-			err = fmt.Errorf("%w: the statement of absence lacks the party's signature", ErrInvalid)
-		}
-		return nil, err
+		return c.fetchOwnerOrAbsence(ctx, source, requestID, size)
 	})
 	var failures []error
 	for witness, answer := range answers {
@@ -55,4 +47,17 @@ func (c *Client) pollOwners(ctx context.Context, requestID string, size uint64) 
 	}
 	return nil, 0, fmt.Errorf("no party proved an entry for request_id %q, and only %d signed that they lack one, which is not a quorum:\n%w",
 		requestID, absentAt.Count(), errors.Join(failures...))
+}
+
+// fetchOwnerOrAbsence is fetchOwner, but returns nil without an error if source has signed that the tree of the given size lacks requestID.
+func (c *Client) fetchOwnerOrAbsence(ctx context.Context, source *party, requestID string, size uint64) (*ProvenEntry, error) {
+	owner, err := c.fetchOwner(ctx, source, requestID)
+	if !errors.Is(err, ErrNotFound) {
+		return owner, err
+	}
+	absence, err := fetchWhenPublished[cosign.Absence](ctx, c, source, fmt.Sprintf("/absence/%d/%s", size, escapeID(requestID)))
+	if err == nil && !absence.IsSignedBy(c.policy.Witnesses[source.witness].Key.PublicKey, c.policy.Log.Name, size, requestID) {
+		err = fmt.Errorf("%w: the statement of absence lacks the party's signature", ErrInvalid)
+	}
+	return nil, err
 }

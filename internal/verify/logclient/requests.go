@@ -12,26 +12,35 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
-// FindRequest returns the proven request entry of requestID, or nil if the log has none. Nil
-// is what at least three parties say, of which one is honest, so it never permits a reissue.
-func (c *Client) FindRequest(ctx context.Context, requestID string) (*ChainEntry, error) {
-	lookUpRequest := func(ctx context.Context, source *party) (*ChainEntry, error) {
+// FindRequest returns the proven request entry of requestID, or nil if the tree of the given size has none. For nil, three
+// parties, of which one is honest, have each signed that, or proven a cancellation or another spelling. It never permits a reissue.
+func (c *Client) FindRequest(ctx context.Context, requestID string, size uint64) (*ChainEntry, error) {
+	// One proof suffices, and a poll would wait for each party that has stopped.
+	entry, err := fetchFromAny(ctx, c, Sources{}, func(ctx context.Context, source *party) (*ChainEntry, error) {
 		owner, err := c.fetchOwner(ctx, source, requestID)
 		if errors.Is(err, ErrNotFound) {
 			return nil, nil
 		} else if err != nil {
 			return nil, err
 		}
-		if owner.Entry[0] != receipt.TypeRequest || string(receipt.ParseRequestID(owner.Entry)) != requestID {
-			return nil, nil
-		}
-		return &ChainEntry{Index: owner.Proof.Index, Data: owner.Entry}, nil
-	}
-	// One proof suffices, and a poll would wait for each party that has stopped.
-	if entry, err := fetchFromAny(ctx, c, Sources{}, lookUpRequest); err == nil && entry != nil {
+		return owner.matchRequest(requestID), nil
+	})
+	if err == nil && entry != nil {
 		return entry, nil
 	}
-	answers := fetchFromAll(ctx, c, lookUpRequest)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := fetchFromAll(ctx, c, func(ctx context.Context, source *party) (*ChainEntry, error) {
+		owner, err := c.fetchOwnerOrAbsence(ctx, source, requestID, size)
+		if owner == nil || err != nil {
+			return nil, err
+		}
+		entry := owner.matchRequest(requestID)
+		if entry != nil {
+			cancel()
+		}
+		return entry, nil
+	})
 	var failures []error
 	for _, answer := range answers {
 		if answer.Err != nil {
@@ -41,7 +50,8 @@ func (c *Client) FindRequest(ctx context.Context, requestID string) (*ChainEntry
 		}
 	}
 	if len(answers)-len(failures) < protocol.WeakQuorum {
-		return nil, fmt.Errorf("fewer than %d parties answered the lookup of request_id %q:\n%w", protocol.WeakQuorum, requestID, errors.Join(failures...))
+		return nil, fmt.Errorf("fewer than %d parties answered the lookup of request_id %q with a signed absence, which parties of the fourth version cannot do:\n%w",
+			protocol.WeakQuorum, requestID, errors.Join(failures...))
 	}
 	return nil, nil
 }
@@ -50,6 +60,14 @@ func (c *Client) FindRequest(ctx context.Context, requestID string) (*ChainEntry
 type ProvenEntry struct {
 	Entry []byte
 	Proof receipt.Proof
+}
+
+// matchRequest returns nil for a cancellation, and for another spelling of requestID.
+func (p *ProvenEntry) matchRequest(requestID string) *ChainEntry {
+	if p.Entry[0] != receipt.TypeRequest || string(receipt.ParseRequestID(p.Entry)) != requestID {
+		return nil
+	}
+	return &ChainEntry{Index: p.Proof.Index, Data: p.Entry}
 }
 
 func (c *Client) verifyEntry(proven *ProvenEntry) error {
