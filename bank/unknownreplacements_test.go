@@ -85,25 +85,27 @@ func TestReplacementImportedAsIDBlocksRefusalOfUnloggedFirstPayout(t *testing.T)
 
 // If the imported ID seemed unlogged, it would stand for the unpaid payout.
 func TestProxyCannotHideImportedID(t *testing.T) {
-	b := newService(t).createBank(t, ownBank, ownKeys, "ORDER-8")
-	log := b.NewLog()
-	addPayout(log, "backend", "ORDER-8")
-	unpaid := addPayout(log, "backend", "order-8")
-	view := log.Publish()
-	var requestedSize atomic.Uint64
-	recordSize := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		requestedSize.Store(assert.RequireValue(strconv.ParseUint(strings.Split(request.URL.Path, "/")[2], 10, 64)))
-		writer.WriteHeader(http.StatusConflict)
+	logtest.Simulate(t, func(t *testing.T) {
+		b := newService(t).createBank(t, ownBank, ownKeys, "ORDER-8")
+		log := b.NewLog()
+		addPayout(log, "backend", "ORDER-8")
+		unpaid := addPayout(log, "backend", "order-8")
+		view := log.Publish()
+		var requestedSize atomic.Uint64
+		recordSize := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			requestedSize.Store(assert.RequireValue(strconv.ParseUint(strings.Split(request.URL.Path, "/")[2], 10, 64)))
+			writer.WriteHeader(http.StatusConflict)
+		})
+		proxy := logtest.RoutePrefix("/lookup/request/", http.NotFoundHandler(), logtest.RoutePrefix("/absence/", recordSize, view))
+		_, err := b.acceptFromParties(proxy, view.CreateReceipt(unpaid))
+		assert.CheckErrorText(t, err, `lookup of request_id "ORDER-8" with a signed absence`)
+		if requestedSize.Load() != view.Size {
+			t.Errorf("the ledger asked for an absence at size %d, expected %d", requestedSize.Load(), view.Size)
+		}
+		if outcomes := assert.RequireValue(b.acceptFromParties(view, view.CreateReceipt(unpaid))); outcomes[0] != accepted {
+			t.Errorf("outcome without the proxy is %q, expected %q", outcomes[0], accepted)
+		}
 	})
-	proxy := logtest.RoutePrefix("/lookup/request/", http.NotFoundHandler(), logtest.RoutePrefix("/absence/", recordSize, view))
-	_, err := b.acceptFromParties(proxy, view.CreateReceipt(unpaid))
-	assert.CheckErrorText(t, err, `lookup of request_id "ORDER-8" with a signed absence`)
-	if requestedSize.Load() != view.Size {
-		t.Errorf("the ledger asked for an absence at size %d, expected %d", requestedSize.Load(), view.Size)
-	}
-	if outcomes := assert.RequireValue(b.acceptFromParties(view, view.CreateReceipt(unpaid))); outcomes[0] != accepted {
-		t.Errorf("outcome without the proxy is %q, expected %q", outcomes[0], accepted)
-	}
 }
 
 func TestImportedIDThatCannotReplaceAPayoutDoesNotStopIt(t *testing.T) {
