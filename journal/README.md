@@ -68,6 +68,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [One base latency, and overload on slow links](admission-window.md)
 - [The parties grant credits](credits.md)
 - [One rule for the credit window](credit-rule.md)
+- [Feedback for the shares of an earlier SDK](fair-share-feedback.md)
 - [Speed and overload of the clients](client-speed.md)
 - [The gateway, verification and reconciliation](gateway-speed.md)
 - [Callers that time out and retry](gateway-retries.md)

@@ -44,6 +44,8 @@ type Client struct {
 	submitted list.List
 	// openedCost and closedCost are sums over all tickets.
 	openedCost, closedCost float64
+	// recentCost is that of the delivered requests, without their envelopes.
+	recentCost decayingSum
 	// share is the client's fraction of the shared credits.
 	share float64
 	// isCountedAsSaturated is whether Window.saturatedCount includes the client.
@@ -79,7 +81,7 @@ func (c *Client) ComputeGrant(now time.Time, demand Demand) Grant {
 	c.linkDelay = max(demand.LinkDelay, time.Duration(float64(c.linkDelay)*computeDecay(now.Sub(c.pingedAt), linkDecayTime)))
 	c.demand, c.pingedAt = demand, now
 	w.divideCredits(now)
-	return Grant{Limit: max(c.computeLimit(now), w.matchedCost), EnvelopeGap: w.envelopeGap, IsSaturated: c.isSaturated(now)}
+	return Grant{Limit: c.computeMatchedLimit(now), EnvelopeGap: w.envelopeGap, IsSaturated: c.isSaturated(now)}
 }
 
 // computeLimit adds one envelope, which could otherwise take all of a small share.

@@ -23,7 +23,7 @@
 // a submission counts its requests, its envelope and its bytes in both directions. An envelope
 // costs as much as many requests, so with many clients a grant also spaces their envelopes.
 //
-// An SDK that states no demand follows no grant, so the other clients are granted almost as much as it has in flight.
+// An SDK that states no demand follows no grant, so it is steered through the load that a pong reports (see Client.ComputeLoadGain).
 //
 // A grant never refuses an envelope. A party only defers one that far exceeds the grant, and
 // only while another client is saturated (see Ticket.MustYield).

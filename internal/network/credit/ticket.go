@@ -100,6 +100,7 @@ func (t *Ticket) Close(now time.Time, isDelivered bool) {
 		return
 	}
 	w.deliveredAt = now
+	c.recentCost.addTerm(now, t.cost-EnvelopeCost)
 	commitWait := t.getCommitWait(now)
 	t.recordLatencies(now, commitWait)
 	delivered := delivery{

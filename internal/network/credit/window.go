@@ -24,12 +24,6 @@ const (
 	// divisionInterval bounds the rate of divisions, each of which visits all clients.
 	divisionInterval = 10 * time.Millisecond
 
-	// A client that states no demand follows no grant, so the others are granted matchedFraction of what it has
-	// in flight. That is below 1, because such a client matches their load in turn. Only as much counts as it gets
-	// delivered in maxMatchedLatency, so it cannot raise the grants by keeping submissions open.
-	matchedFraction   = 0.85
-	maxMatchedLatency = 1500 * time.Millisecond
-
 	// Each further busy client adds gapPerClient to the envelope gap, so all together send about 400 envelopes a second that are not full, until it is maxEnvelopeGap.
 	gapPerClient = 2500 * time.Microsecond
 	// The gap also has 1/processorGapDivisor of the time by which the wait for processors exceeds saturationDelay.
@@ -54,8 +48,8 @@ type Window struct {
 	envelopeGap               time.Duration
 	// roundTripLimit is the least round trip that a saturated client states, or else maxRoundTrip.
 	roundTripLimit time.Duration
-	// matchedCost is the least grant. It is 0 while all busy clients state their demands.
-	matchedCost float64
+	// undeclaredLoad is that of the clients that state no demand, and saturatedLoad that of the saturated ones among the others.
+	undeclaredLoad, saturatedLoad meanLoad
 }
 
 // AddClient returns an account, which the caller must close.
@@ -99,20 +93,6 @@ func (w *Window) computeEnvelopeGap(now time.Time) time.Duration {
 	return min(clientGap+processorGap, maxEnvelopeGap)
 }
 
-// computeMatchedCost returns matchedFraction of the mean cost in flight of the clients that follow no grant.
-func (w *Window) computeMatchedCost(now time.Time) float64 {
-	totalCost, clientCount := 0.0, 0
-	for _, clients := range w.submitters {
-		for _, client := range clients {
-			if client.demand == (Demand{}) && client.throughput.openCount > 0 {
-				totalCost += min(client.getDemandedCost(), client.throughput.getRate(now)*maxMatchedLatency.Seconds())
-				clientCount++
-			}
-		}
-	}
-	return matchedFraction * totalCost / float64(max(clientCount, 1))
-}
-
 // computeSharedCost returns the part of the measured window that is divided fairly.
 func (w *Window) computeSharedCost(now time.Time) float64 {
 	return w.throughput.getRate(now) * sharedDelay.Seconds()
@@ -124,7 +104,9 @@ func (w *Window) divideCredits(now time.Time) {
 		return
 	}
 	w.countClients(now)
-	w.dividedAt, w.envelopeGap, w.matchedCost = now, w.computeEnvelopeGap(now), w.computeMatchedCost(now)
+	w.dividedAt, w.envelopeGap = now, w.computeEnvelopeGap(now)
+	w.undeclaredLoad = w.computeMeanLoad(now, func(c *Client) bool { return !c.statesDemand() })
+	w.saturatedLoad = w.computeMeanLoad(now, func(c *Client) bool { return c.statesDemand() && c.isCountedAsSaturated })
 	groups := make([]clientGroup, 0, len(w.submitters))
 	submitterDemands := make([]float64, 0, len(w.submitters))
 	for _, clients := range w.submitters {

@@ -506,7 +506,7 @@ type Pong struct {
 	CaughtUp bool `protobuf:"varint,1,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	// Absent on the signing lane.
 	Readiness *Readiness `protobuf:"bytes,2,opt,name=readiness,proto3" json:"readiness,omitempty"`
-	// That of all other connections. Only a submitter gets it.
+	// That of all other connections. Only a submitter gets it. It is scaled for a client that states no demand.
 	OtherLoad *ClientLoad `protobuf:"bytes,3,opt,name=other_load,json=otherLoad,proto3" json:"other_load,omitempty"`
 	// Only a submitter gets it. If it is absent, the client assumes credit.DefaultGrant.
 	Grant *Grant `protobuf:"bytes,4,opt,name=grant,proto3" json:"grant,omitempty"`

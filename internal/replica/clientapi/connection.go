@@ -53,8 +53,9 @@ func (c *connection) handleRequest(request *wire.ClientRequest) error {
 	case *wire.ClientRequest_Ping:
 		pong := &wire.Pong{CaughtUp: config.IsCaughtUp(), TakesEnvelopes: config.TakesEnvelopes(), Readiness: config.BuildReadiness(c.conn.GetPeerKey())}
 		if c.submitterID != "" {
-			pong.OtherLoad = c.server.load.sumOthers(c)
-			pong.Grant = c.credits.ComputeGrant(time.Now(), credit.DecodeDemand(request.Demand)).Encode()
+			now := time.Now()
+			pong.Grant = c.credits.ComputeGrant(now, credit.DecodeDemand(request.Demand)).Encode()
+			pong.OtherLoad = scaleMeanLoad(c.server.load.sumOthers(c), c.credits.ComputeLoadGain(now))
 		}
 		c.conn.Send(&wire.ClientResponse{Body: &wire.ClientResponse_Pong{Pong: pong}})
 	case *wire.ClientRequest_Submit:

@@ -1,6 +1,7 @@
 package clientapi
 
 import (
+	"math"
 	"sync"
 
 	"github.com/purlane/custody/internal/network/wire"
@@ -50,4 +51,16 @@ func (t *loadTable) sumOthers(observer *connection) *wire.ClientLoad {
 		sum.ByteCount += uint32(load.byteCount)
 	}
 	return sum
+}
+
+// scaleMeanLoad multiplies the load of each client by gain. A gain below 1 raises the number of clients instead of
+// lowering the sum, because an earlier SDK divides its assumed capacity by that number, and takes what the sum leaves unused.
+func scaleMeanLoad(sum *wire.ClientLoad, gain float64) *wire.ClientLoad {
+	countFactor := math.Ceil(1 / gain)
+	scaleCount := func(count uint32, factor float64) uint32 { return uint32(min(factor*float64(count), math.MaxUint32)) }
+	return &wire.ClientLoad{
+		ClientCount:  scaleCount(sum.ClientCount, countFactor),
+		RequestCount: scaleCount(sum.RequestCount, countFactor*gain),
+		ByteCount:    scaleCount(sum.ByteCount, countFactor*gain),
+	}
 }

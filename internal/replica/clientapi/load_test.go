@@ -1,6 +1,7 @@
 package clientapi
 
 import (
+	"math"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -40,5 +41,18 @@ func TestAnotherSubmitterCountsAsOneClient(t *testing.T) {
 	expected := &wire.ClientLoad{ClientCount: 3, RequestCount: requestCount, ByteCount: 10 * requestCount}
 	if load := table.sumOthers(observer); !proto.Equal(load, expected) {
 		t.Errorf("sumOthers returned %v, expected %v", load, expected)
+	}
+}
+
+func TestGainScalesTheMeanLoadAndNeverLowersTheSum(t *testing.T) {
+	sum := &wire.ClientLoad{ClientCount: 2, RequestCount: 100, ByteCount: 3 << 30}
+	for gain, expected := range map[float64]*wire.ClientLoad{
+		1:     sum,
+		2:     {ClientCount: 2, RequestCount: 200, ByteCount: math.MaxUint32},
+		0.375: {ClientCount: 6, RequestCount: 112, ByteCount: 27 << 27},
+	} {
+		if scaled := scaleMeanLoad(sum, gain); !proto.Equal(scaled, expected) {
+			t.Errorf("a gain of %v gave %v, expected %v", gain, scaled, expected)
+		}
 	}
 }
