@@ -152,3 +152,5 @@ A model that did not write the [rule](credit-rule.md) judged the tests that chan
 |---|---|---|
 | `TestGrantMatchesTheDeliveredWorkOfAClientWithoutDemand`, in "Feed the recent deliveries back into the shares of an earlier SDK" | Its observer has had as many deliveries as the other client. The assertions are unchanged. | A client with fewer deliveries now gets [a gain](fair-share-feedback.md) of up to 2, which `TestEarlierSDKGetsHalfOfAnOverloadedCluster` tests. |
 | `TestRequestLookupEndsAtAProofButNotAtADenial`, in "Require a signed absence for a bank's lookups" | Its last step gets the parties' signed absences instead of seven answers with status 404. | Taking those for an absence was [the bug](bugs/bank-trusts-unsigned-absence.md). `TestProxyCannotHideRequest` now requires an error for them. |
+| The two tests `TestCatchUpFetchesOnly…`, in "Fetch a small backlog at once after a catch-up" | The expected failure is an assertion, at the original limit. | [The bug](bugs/resend-wait-delays-fetch.md) is fixed. |
+| `TestEnvelopeThatIsNotResentIsFetched` and `TestWaitForResendsOverlapsTheEndOfTheCatchUp`, in the same commit | The party misses two envelopes instead of one. The limits are unchanged. | One envelope is now fetched at once, so neither test would reach the wait that it examines. |

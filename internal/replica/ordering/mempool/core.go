@@ -229,6 +229,7 @@ func (c *Core) SetNetwork(network Network) {
 	} else if wasBehind && !network.IsBehind {
 		c.resends.caughtUpAt = c.now
 		c.resends.startWait(c.now, c.getGracePeriod())
+		c.fetchSmallBacklog()
 	}
 }
 

@@ -53,6 +53,10 @@
 // yet, so a faulty submitter and two faulty parties together can add that wait to other submitters'
 // requests.
 //
+// After a catch-up the clients resend their pending envelopes, so a replica first waits two grace
+// periods for those copies, and longer while they arrive. It fetches a backlog of at most
+// maxDuplicateBytes at once. resend.go has the bounds.
+//
 // A replica prefers a holder that has been answering, but never excludes one. If a peer lacks the
 // envelope, the replica asks the next one at once, and after all of them it backs off. If a peer
 // does not answer within two grace periods and the transfer time, the replica asks another. A peer

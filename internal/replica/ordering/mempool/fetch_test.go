@@ -2,13 +2,11 @@ package mempool
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/test/suite"
 )
 
 const (
@@ -276,13 +274,6 @@ func TestReconnectionRepeatsAcknowledgementsOfRestoredEnvelopes(t *testing.T) {
 	requireEqual(t, "ready parties", c.listReady(envelope), protocol.AllParties)
 }
 
-func checkAllReady(ready protocol.PartySet) error {
-	if ready != protocol.AllParties {
-		return fmt.Errorf("the ready parties are %v, expected all", ready)
-	}
-	return nil
-}
-
 func TestCatchUpFetchesOnlyFinalizedEnvelopesWithinTheLookahead(t *testing.T) {
 	c := newCluster(t)
 	core := c.cores[7]
@@ -302,8 +293,6 @@ func TestCatchUpFetchesOnlyFinalizedEnvelopesWithinTheLookahead(t *testing.T) {
 	requireEqual(t, "answered queries", c.countQueries()-c.queryCounts[1]-c.queryCounts[2], MaxQueuedBlocks)
 	core.SetNetwork(Network{RoundTrip: roundTrip, Reachable: protocol.AllParties})
 	c.advanceTime(grace)
-	suite.ExpectFailure(t, suite.KnownBug{Name: "resend-wait-delays-fetch"}, func() error { return checkAllReady(c.listReady(live)) })
-	c.advanceTime(2 * grace)
 	requireEqual(t, "ready parties", c.listReady(live), protocol.AllParties)
 }
 
@@ -429,7 +418,5 @@ func TestCatchUpFetchesOnlyFinalizedEnvelopesAtTheHead(t *testing.T) {
 	requireEqual(t, "answered queries", c.countQueries()-c.queryCounts[1]-c.queryCounts[2], MaxQueuedBlocks)
 	core.SetNetwork(Network{RoundTrip: roundTrip, Reachable: protocol.AllParties})
 	c.advanceTime(grace)
-	suite.ExpectFailure(t, suite.KnownBug{Name: "resend-wait-delays-fetch"}, func() error { return checkAllReady(c.listReady(live)) })
-	c.advanceTime(2 * grace)
 	requireEqual(t, "ready parties", c.listReady(live), protocol.AllParties)
 }

@@ -6,6 +6,10 @@ import (
 	"github.com/purlane/custody/internal/network/health"
 )
 
+// maxDuplicateBytes is the largest backlog of pending envelopes that a party fetches although the
+// clients may resend it. The second transfer takes about 10 ms at the minimum bandwidth.
+const maxDuplicateBytes = 64 << 10
+
 // resendWait postpones the fetches of pending envelopes after a catch-up. A client sends no envelope
 // to a party that is far behind, and all its unordered ones once that party takes envelopes again.
 // Fetching them too would transfer each twice, just when the quorum waits for this party's link.
@@ -27,6 +31,25 @@ func (c *Core) UpdateCatchUp(lacksHeaders bool) (isEnding bool) {
 		c.resends.startWait(c.now, c.getGracePeriod())
 	}
 	return c.resends.nextCopyDeadline != 0
+}
+
+// fetchSmallBacklog is called at the end of a catch-up. It does not end the wait: on a slow link
+// the copies of later envelopes are still queued, and would be transferred twice as well.
+func (c *Core) fetchSmallBacklog() {
+	var backlog []*entry
+	backlogBytes := 0
+	for _, target := range c.proven {
+		if c.isSettled(target) || !target.needsRequest() {
+			continue
+		}
+		backlog, backlogBytes = append(backlog, target), backlogBytes+max(target.size, minQueryCost)
+		if backlogBytes > maxDuplicateBytes {
+			return
+		}
+	}
+	for _, target := range backlog {
+		c.sendQuery(target)
+	}
 }
 
 // startWait allows one grace period for a client to learn that the party takes envelopes, and one

@@ -8,6 +8,9 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 )
 
+// largeBacklogCount is the lowest number of envelopes that exceeds maxDuplicateBytes.
+const largeBacklogCount = maxDuplicateBytes/envelopeSize + 1
+
 // missPendingEnvelopes keeps party 7 behind for duration, while the others accept envelopeCount envelopes.
 func (c *cluster) missPendingEnvelopes(envelopeCount int, duration time.Duration) (missed []*protocol.Envelope) {
 	c.cores[7].SetNetwork(Network{RoundTrip: roundTrip, Reachable: protocol.AllParties, IsBehind: true})
@@ -33,9 +36,21 @@ func TestResentEnvelopesAreNotFetched(t *testing.T) {
 
 func TestEnvelopeThatIsNotResentIsFetched(t *testing.T) {
 	c := newCluster(t)
-	missed := c.missPendingEnvelopes(1, 3*time.Second)
+	missed := c.missPendingEnvelopes(largeBacklogCount, 3*time.Second)
 	c.advanceTime(2*grace + roundTrip)
 	requireEqual(t, "parties at which the envelope is ready", c.listReady(missed[0]), protocol.AllParties)
+}
+
+func TestOnlySmallBacklogIsFetchedDuringTheWait(t *testing.T) {
+	for envelopeCount, expected := range map[int]int{largeBacklogCount - 1: largeBacklogCount - 1, largeBacklogCount: 0} {
+		c := newCluster(t)
+		c.missPendingEnvelopes(envelopeCount, 3*time.Second)
+		c.advanceTime(roundTrip / 2)
+		requireEqual(t, "query count after one delay", c.countQueries(), expected)
+		c.submitTo(c.createEnvelope("a", envelopeSize), 1, 2, 3, 4, 5, 6)
+		c.advanceTime(2*grace - roundTrip/2)
+		requireEqual(t, "query count after a later envelope", c.countQueries(), expected)
+	}
 }
 
 func TestTricklingSubmitterDelaysFetchesByHalfOfTheCatchUp(t *testing.T) {
@@ -70,7 +85,7 @@ func TestWaitForResendsOverlapsTheEndOfTheCatchUp(t *testing.T) {
 	c := newCluster(t)
 	core := c.addBacklog(0, 0)
 	core.UpdateCatchUp(false)
-	missed := c.missPendingEnvelopes(1, time.Second)
+	missed := c.missPendingEnvelopes(largeBacklogCount, time.Second)
 	c.advanceTime(roundTrip)
 	requireEqual(t, "parties at which the envelope is ready", c.listReady(missed[0]), protocol.AllParties)
 }
