@@ -1,0 +1,16 @@
+# A refusal beside an old retry waits for the archive, with its whole batch
+
+Status: deliberate. Rank 2.
+
+**Found by** a model that checked the promises on real processes, while the S3 server of all seven archives was down.
+
+**How it showed.** A batch of 38 requests took 6.7 s, and ended as the server returned. None of its requests was old, and its new payouts were logged within 0.3 s. Three others were refused, for a frozen or an unknown key.
+Another caller had retried an archived request through the same gateway 10 ms earlier. That was the only such call among the 2,321 requests of its 10 s, but the batch alone made that window's p99 miss 2 s.
+
+**Cause.** The SDK merges concurrent calls into one envelope, and splits that if it has an old request. The first envelope can still be ordered and log a request that the second has refused, so only its outcome decides a refusal.
+It needs the archive. That the two calls shared an envelope is inferred from their times, and from this rule.
+
+**Options.** Returning the second envelope's refusal could be a wrong answer. Answering `unavailable` at once would be true, but would fail such a call beside working archives too, where the wait is short.
+A timeout between the two would be one more mechanism, for the time when no party can read its archive. We changed only the manual, which had said that no other request waits.
+
+**Test.** `TestRefusalAfterASplitWaitsForTheFirstEnvelope` requires the wait.
