@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/suite"
 )
 
 // pipeListener accepts in-memory connections, on which synctest's clock advances.
@@ -53,6 +54,7 @@ func TestStalledCallsShareOneConnection(t *testing.T) {
 	configuration, roots := writeCertificate(t)
 	certificates := newCertificateStore(configuration)
 	assert.RequireNoError(t, certificates.LoadCertificate())
+	suite.IsolatePools(t)
 	synctest.Test(t, func(t *testing.T) {
 		var isStalled atomic.Bool
 		var arrivals, calls sync.WaitGroup

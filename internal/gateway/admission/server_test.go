@@ -19,10 +19,12 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/suite"
 )
 
 // TestRealEndpointsAgreeOnEveryOutcome drops several windows of data, so lost credit would stop the uploads.
 func TestRealEndpointsAgreeOnEveryOutcome(t *testing.T) {
+	suite.IsolatePools(t)
 	synctest.Test(t, func(t *testing.T) {
 		callerSocket, socket := net.Pipe()
 		conn := NewConn(socket, newTestOptions())
