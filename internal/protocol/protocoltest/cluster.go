@@ -6,6 +6,8 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/purlane/custody/internal/protocol"
 )
@@ -27,9 +29,17 @@ func (c *Cluster) Secrets(id protocol.PartyID) *Secrets { return &c.secrets[id-1
 
 // DeriveKey returns an Ed25519 key that depends only on label.
 func DeriveKey(label string) ed25519.PrivateKey {
-	seed := sha256.Sum256([]byte(label))
-	return ed25519.NewKeyFromSeed(seed[:])
+	key, isCached := derivedKeys.Load(label)
+	if !isCached {
+		seed := sha256.Sum256([]byte(label))
+		key = ed25519.NewKeyFromSeed(seed[:])
+		derivedKeys.Store(label, key)
+	}
+	return slices.Clone(key.(ed25519.PrivateKey))
 }
+
+// derivedKeys caches the results of DeriveKey by label.
+var derivedKeys sync.Map
 
 // GetPublicKey returns the public half of key.
 func GetPublicKey(key ed25519.PrivateKey) ed25519.PublicKey { return key.Public().(ed25519.PublicKey) }
