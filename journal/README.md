@@ -11,6 +11,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [A leader timeout that follows the quorum](quorum-response-time.md)
 - [Fewer fsyncs in series](serial-fsyncs.md)
 - [Proposals ahead of the disk, and three fsyncs in series](proposals-ahead-of-the-disk.md)
+- [Whether term changes on busy hosts cost latency](term-changes-on-busy-hosts.md)
 - [Whether early proposals pay](early-proposals.md)
 - [Recovery from an old or empty disk](recovery.md)
 - [A restart beside a faulty voter, and the liveness mode](restart-and-liveness.md)

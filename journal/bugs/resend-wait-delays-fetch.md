@@ -17,6 +17,8 @@ The table has the stall of `TestPairThatReturnsOnLimitedLinksKeepsHistory`, in a
 | A small backlog ends the wait. | 4.1, 4.6, 4.9 | 3.7, 3.8, 4.0 |
 | **Only the small backlog is fetched.** | 3.6 to 4.4 in eight runs, and 5.2 in one | 3.6 to 4.4 in nine runs |
 
+On an idle machine the chosen rule took 3.51 to 3.61 s in six runs, against 3.56 to 3.67 s without it. The first option did not run there.
+
 The first option was my wrong guess that a small backlog means an idle link. In a trace, a pair on a full link lacked only 72 and 80 KB when it caught up, and the copies of later envelopes were still queued.
 Without the wait it would fetch those too. A rule that is evaluated during the wait would fetch the last 64 KiB of every large backlog twice, so it was not built.
 

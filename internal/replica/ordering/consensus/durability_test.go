@@ -40,14 +40,15 @@ func TestEachLeaderFaultBesideSlowDisksKeepsPromisedLatency(t *testing.T) {
 	}
 }
 
-// checkSelectiveProposals lets two leaders in a row propose to three honest parties, and neither vote nor ask for a later term.
-func checkSelectiveProposals(t *testing.T, slowDiskCount int, fsyncDelay time.Duration) error {
+// checkNonVotingLeaders lets two leaders in a row neither vote nor ask for a later term. inject
+// adds their other fault, and returns the parties that get no proposal from them.
+func checkNonVotingLeaders(t *testing.T, slowDiskCount int, fsyncDelay time.Duration, inject func(faulty []*simHost) []*simHost) error {
 	s := startCluster(t, 30*time.Millisecond)
 	slowDisks(s.hosts[protocol.PartyCount-slowDiskCount:], fsyncDelay)
 	measureLatencies(t, s, 2*time.Second)
 	faulty := getLeaders(s)
 	faulty[0].withholdsSignatures, faulty[1].withholdsSignatures = true, true
-	excluded := []*simHost{faulty[0], faulty[1], getLaterHost(faulty[1], 1), getLaterHost(faulty[1], 2)}
+	excluded := inject(faulty)
 	s.intercept = func(from, to *simHost, data []byte) bool {
 		if !slices.Contains(faulty, from) {
 			return true
@@ -65,12 +66,47 @@ func checkSelectiveProposals(t *testing.T, slowDiskCount int, fsyncDelay time.Du
 	return nil
 }
 
+// checkSelectiveProposals lets the leaders propose to three honest parties.
+func checkSelectiveProposals(t *testing.T, slowDiskCount int, fsyncDelay time.Duration) error {
+	return checkNonVotingLeaders(t, slowDiskCount, fsyncDelay, func(faulty []*simHost) []*simHost {
+		return []*simHost{faulty[0], faulty[1], getLaterHost(faulty[1], 1), getLaterHost(faulty[1], 2)}
+	})
+}
+
 func TestSelectiveProposalsBesideSlowDisksKeepPromisedLatency(t *testing.T) {
 	t.Parallel()
 	if err := errors.Join(checkSelectiveProposals(t, 1, 200*time.Millisecond), checkSelectiveProposals(t, 3, 100*time.Millisecond)); err != nil {
 		t.Error(err)
 	}
 	suite.ExpectFailure(t, suite.KnownBug{Name: "selective-proposals-beside-slow-disks"}, func() error { return checkSelectiveProposals(t, 3, 200*time.Millisecond) })
+}
+
+// checkFullPipelines lets the leaders censor, and propose an empty block whenever their pipeline has room.
+// A full pipeline exempts a leader from the timeout of the proposal, which is the only one without fsyncs.
+func checkFullPipelines(t *testing.T, fsyncDelay time.Duration) error {
+	return checkNonVotingLeaders(t, 3, fsyncDelay, func(faulty []*simHost) []*simHost {
+		for _, h := range faulty {
+			h.censors = true
+			proposeWithoutInterval(h)
+		}
+		return faulty
+	})
+}
+
+func proposeWithoutInterval(h *simHost) {
+	h.scheduleAction(time.Millisecond, func() {
+		h.core.term.nextBlockAt = 0
+		h.core.Wake(h.getClock())
+		proposeWithoutInterval(h)
+	})
+}
+
+func TestFullPipelinesBesideSlowDisksKeepPromisedLatency(t *testing.T) {
+	t.Parallel()
+	if err := checkFullPipelines(t, 100*time.Millisecond); err != nil {
+		t.Error(err)
+	}
+	suite.ExpectFailure(t, suite.KnownBug{Name: "selective-proposals-beside-slow-disks"}, func() error { return checkFullPipelines(t, 200*time.Millisecond) })
 }
 
 // An idle cluster waits for no running fsync. A block of version 4 waits for the spool before the vote log.
