@@ -18,11 +18,13 @@ type page [pageSize]*frost.Nonce
 // that the pool never assigns again. It is safe for concurrent use.
 type Pool struct {
 	store *Store
+	// unusedCount changes only under mutex. Reading it takes no lock, because the scheduler
+	// reads that of every pool for each task, and must not wait for an announcement.
+	unusedCount atomic.Int64
 
 	mutex sync.Mutex // guards the fields below
 	// pages is indexed by sequence number divided by pageSize. It has no empty page, and is nil once the pool is closed.
 	pages        map[uint64]*page
-	unusedCount  int
 	nextSequence uint64
 }
 
@@ -30,11 +32,7 @@ type Pool struct {
 func (s *Store) NewPool() *Pool { return &Pool{store: s, pages: make(map[uint64]*page)} }
 
 // CountUnused returns the number of nonces in the pool.
-func (p *Pool) CountUnused() int {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.unusedCount
-}
+func (p *Pool) CountUnused() int { return int(p.unusedCount.Load()) }
 
 // AddNonces generates count nonces, or as many as the store has slots for. Unless
 // the pool is closed, it passes their commitments to announce, under the pool's
@@ -54,7 +52,7 @@ func (p *Pool) AddNonces(count int, announce func(firstSequence uint64, commitme
 		return nil
 	}
 	announce(p.nextSequence, commitments)
-	p.unusedCount += len(slots)
+	p.unusedCount.Add(int64(len(slots)))
 	for len(slots) > 0 {
 		number := p.nextSequence / pageSize
 		if p.pages[number] == nil {
@@ -84,7 +82,7 @@ func (p *Pool) TakeNonces(firstSequence uint64, count int) (*Batch, error) {
 		}
 		sequence, remainingCount = sequence+length, remainingCount-length
 	}
-	p.unusedCount -= len(slots)
+	p.unusedCount.Add(-int64(len(slots)))
 	if len(slots) != count {
 		p.store.eraseSlots(slots)
 		return nil, fmt.Errorf("%d of the %d nonces from sequence number %d are used or unknown", count-len(slots), count, firstSequence)
@@ -101,7 +99,8 @@ func (p *Pool) Close() {
 		slots = appendUnused(slots, source[:])
 	}
 	p.store.eraseSlots(slots)
-	p.pages, p.unusedCount = nil, 0
+	p.pages = nil
+	p.unusedCount.Store(0)
 }
 
 func appendUnused(slots, source []*frost.Nonce) []*frost.Nonce {
