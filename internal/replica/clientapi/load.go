@@ -11,24 +11,40 @@ import (
 // openLoad is the size of some open submissions.
 type openLoad struct{ requestCount, byteCount int }
 
-// loadTable holds the load of each connection, so that clients can share the cluster.
-// It is safe for concurrent use.
+func (l openLoad) addLoad(other openLoad) openLoad {
+	return openLoad{l.requestCount + other.requestCount, l.byteCount + other.byteCount}
+}
+
+// loadTable holds the load of each connection, so that clients can share the cluster. Each ping
+// reads it, so no method visits all connections. The zero value is empty, and it is safe for concurrent use.
 type loadTable struct {
-	mutex sync.Mutex // guards loads
-	// loads has no zero value.
-	loads map[*connection]openLoad
+	mutex sync.Mutex // guards the fields below
+	// loads holds the load of each connection by submitter ID. It has no empty map and no zero load.
+	loads map[string]map[*connection]openLoad
+	total openLoad
 }
 
 // addEnvelope takes a sign of 1 when a submission opens, and of -1 when it ends.
 func (t *loadTable) addEnvelope(owner *connection, envelope *protocol.Envelope, sign int) {
+	t.addLoad(owner, openLoad{sign * len(envelope.Requests), sign * len(envelope.Bytes)})
+}
+
+func (t *loadTable) addLoad(owner *connection, change openLoad) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	load := t.loads[owner]
-	load.requestCount += sign * len(envelope.Requests)
-	load.byteCount += sign * len(envelope.Bytes)
-	t.loads[owner] = load
-	if load == (openLoad{}) {
-		delete(t.loads, owner)
+	if t.loads == nil {
+		t.loads = make(map[string]map[*connection]openLoad)
+	}
+	if t.loads[owner.submitterID] == nil {
+		t.loads[owner.submitterID] = make(map[*connection]openLoad)
+	}
+	submitterLoads := t.loads[owner.submitterID]
+	t.total, submitterLoads[owner] = t.total.addLoad(change), submitterLoads[owner].addLoad(change)
+	if submitterLoads[owner] == (openLoad{}) {
+		delete(submitterLoads, owner)
+	}
+	if len(submitterLoads) == 0 {
+		delete(t.loads, owner.submitterID)
 	}
 }
 
@@ -37,20 +53,20 @@ func (t *loadTable) addEnvelope(owner *connection, envelope *protocol.Envelope, 
 func (t *loadTable) sumOthers(observer *connection) *wire.ClientLoad {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	sum := new(wire.ClientLoad)
-	isCounted := make(map[string]bool)
-	for owner, load := range t.loads {
-		if owner == observer {
-			continue
-		}
-		if owner.submitterID == observer.submitterID || !isCounted[owner.submitterID] {
-			sum.ClientCount++
-		}
-		isCounted[owner.submitterID] = true
-		sum.RequestCount += uint32(load.requestCount)
-		sum.ByteCount += uint32(load.byteCount)
+	clientCount := len(t.loads)
+	submitterLoads, isSubmitterBusy := t.loads[observer.submitterID]
+	if isSubmitterBusy {
+		clientCount += len(submitterLoads) - 1
 	}
-	return sum
+	own, isObserverBusy := submitterLoads[observer]
+	if isObserverBusy {
+		clientCount--
+	}
+	return &wire.ClientLoad{
+		ClientCount:  uint32(clientCount),
+		RequestCount: uint32(t.total.requestCount - own.requestCount),
+		ByteCount:    uint32(t.total.byteCount - own.byteCount),
+	}
 }
 
 // scaleMeanLoad multiplies the load of each client by gain. A gain below 1 raises the number of clients instead of

@@ -31,10 +31,11 @@ func TestPongTellsASubmitterTheOpenLoadOfOtherConnections(t *testing.T) {
 
 func TestAnotherSubmitterCountsAsOneClient(t *testing.T) {
 	observer := &connection{submitterID: "backend"}
-	table := loadTable{loads: map[*connection]openLoad{observer: {1, 10}}}
+	var table loadTable
+	table.addLoad(observer, openLoad{1, 10})
 	for submitterID, connectionCount := range map[string]int{"backend": 2, "other": maxSubmitterConnections} {
 		for range connectionCount {
-			table.loads[&connection{submitterID: submitterID}] = openLoad{1, 10}
+			table.addLoad(&connection{submitterID: submitterID}, openLoad{1, 10})
 		}
 	}
 	const requestCount = 2 + maxSubmitterConnections
@@ -54,5 +55,30 @@ func TestGainScalesTheMeanLoadAndNeverLowersTheSum(t *testing.T) {
 		if scaled := scaleMeanLoad(sum, gain); !proto.Equal(scaled, expected) {
 			t.Errorf("a gain of %v gave %v, expected %v", gain, scaled, expected)
 		}
+	}
+}
+
+func TestEndedLoadLeavesTheTable(t *testing.T) {
+	observer, sibling, other := &connection{submitterID: "backend"}, &connection{submitterID: "backend"}, &connection{submitterID: "other"}
+	var table loadTable
+	for _, step := range []struct {
+		owner    *connection
+		change   openLoad
+		expected *wire.ClientLoad
+	}{
+		{sibling, openLoad{2, 20}, &wire.ClientLoad{ClientCount: 1, RequestCount: 2, ByteCount: 20}},
+		{other, openLoad{3, 30}, &wire.ClientLoad{ClientCount: 2, RequestCount: 5, ByteCount: 50}},
+		{observer, openLoad{4, 40}, &wire.ClientLoad{ClientCount: 2, RequestCount: 5, ByteCount: 50}},
+		{sibling, openLoad{-2, -20}, &wire.ClientLoad{ClientCount: 1, RequestCount: 3, ByteCount: 30}},
+		{other, openLoad{-3, -30}, &wire.ClientLoad{}},
+		{observer, openLoad{-4, -40}, &wire.ClientLoad{}},
+	} {
+		table.addLoad(step.owner, step.change)
+		if load := table.sumOthers(observer); !proto.Equal(load, step.expected) {
+			t.Fatalf("after the change %v, sumOthers returned %v, expected %v", step.change, load, step.expected)
+		}
+	}
+	if len(table.loads) != 0 {
+		t.Errorf("the table keeps %d submitters, expected none", len(table.loads))
 	}
 }

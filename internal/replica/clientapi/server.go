@@ -109,7 +109,6 @@ func NewServer(config Config) *Server {
 		sockets: transport.NewSocketBudget(descriptors.GetReplicaConnectionLimit), socketWarnings: rate.Sometimes{Interval: time.Minute},
 		keyHints:          rate.NewLimiter(keyHintRate, keyHintBurst),
 		largeFrameSenders: make(map[bool][]*transport.Conn), clientWarnings: rate.Sometimes{Interval: time.Minute},
-		load: loadTable{loads: make(map[*connection]openLoad)},
 		failures: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "custody_client_failures_total", Help: "Client submissions that got no answer from finalized state.",
 		}, []string{"reason"}),
