@@ -64,6 +64,16 @@ type head struct {
 	// checkpoint is nil until the head has a quorum, which it got at quorumAt.
 	checkpoint *wire.Checkpoint
 	quorumAt   time.Time
+	// covered is closed when this head or a later one gets a checkpoint, or when this head is discarded.
+	// It is nil unless a caller of WaitForHead needs it. A quorum so wakes none of the hundreds that wait for later heads.
+	covered chan struct{}
+}
+
+func (h *head) wakeWaiters() {
+	if h.covered != nil {
+		close(h.covered)
+		h.covered = nil
+	}
 }
 
 // Collector is safe for concurrent use.
@@ -111,7 +121,11 @@ func (c *Collector) AddHead(size uint64, root [32]byte) {
 		}
 		last.supersededAt = added.createdAt
 	}
-	c.heads = append(c.heads[max(0, len(c.heads)-maxHeads+1):], added)
+	if len(c.heads) == maxHeads {
+		c.heads[0].wakeWaiters()
+		c.heads = c.heads[1:]
+	}
+	c.heads = append(c.heads, added)
 	for peer, queue := range c.early {
 		for ; len(queue) > 0 && queue[0].Size <= size; queue = queue[1:] {
 			if queue[0].Size == size {
@@ -217,6 +231,10 @@ func (c *Collector) addValid(target *head, cosignature *wire.Cosignature) {
 	if target.size >= c.cosigned.GetSize() {
 		c.cosigned = target.checkpoint
 	}
+	index, _ := c.findHead(target.size)
+	for _, covered := range c.heads[:index+1] {
+		covered.wakeWaiters()
+	}
 	close(c.changed)
 	c.changed = make(chan struct{})
 }
@@ -269,15 +287,22 @@ func (c *Collector) WaitForHead(ctx context.Context, size uint64) (*wire.Checkpo
 	}
 }
 
-// findCheckpoint returns the smallest checkpoint with at least minSize entries, or nil.
+// findCheckpoint returns the smallest checkpoint with at least minSize entries, or nil, and a channel that is closed when that may have changed.
 func (c *Collector) findCheckpoint(minSize uint64) (checkpoint *wire.Checkpoint, quorumAt time.Time, changed <-chan struct{}) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	index, _ := c.findHead(minSize)
+	if index == len(c.heads) {
+		return nil, time.Time{}, c.changed
+	}
 	for _, candidate := range c.heads[index:] {
 		if candidate.checkpoint != nil {
 			return candidate.checkpoint, candidate.quorumAt, c.changed
 		}
 	}
-	return nil, time.Time{}, c.changed
+	first := c.heads[index]
+	if first.covered == nil {
+		first.covered = make(chan struct{})
+	}
+	return nil, time.Time{}, first.covered
 }

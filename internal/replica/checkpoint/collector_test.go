@@ -334,3 +334,49 @@ func TestHeadWithoutAQuorumTakesCosignaturesAfterAClockCorrection(t *testing.T) 
 		expectCosignedSize(t, collector, 5)
 	})
 }
+
+func TestQuorumWakesOnlyTheWaitersThatItCovers(t *testing.T) {
+	collector, _ := newTestCollector(t)
+	var signals []<-chan struct{}
+	for size := uint64(1); size <= 3; size++ {
+		cosignHead(collector, size)
+		_, _, changed := collector.findCheckpoint(size)
+		signals = append(signals, changed)
+	}
+	receiveFrom(collector, 2, 2, 3, 4, 5)
+	for i, expected := range []bool{true, true, false} {
+		if actual := isClosed(signals[i]); actual != expected {
+			t.Errorf("after a quorum on size 2, the waiter for size %d is woken: %t, expected %t", i+1, actual, expected)
+		}
+	}
+}
+
+func TestWaiterOfADiscardedHeadGetsALaterCheckpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		collector, _ := newTestCollector(t)
+		cosignHead(collector, 1)
+		sizes := make(chan uint64)
+		go func() {
+			checkpoint, _ := collector.WaitForHead(t.Context(), 1)
+			sizes <- checkpoint.GetSize()
+		}()
+		synctest.Wait()
+		const lastSize = maxHeads + 1
+		for size := uint64(2); size <= lastSize; size++ {
+			collector.AddHead(size, getRoot(size))
+		}
+		receiveFrom(collector, lastSize, 2, 3, 4, 5, 6)
+		if size := <-sizes; size != lastSize {
+			t.Errorf("WaitForHead returned size %d, expected %d", size, lastSize)
+		}
+	})
+}
+
+func isClosed(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
+}
