@@ -164,10 +164,3 @@ func (c *Coordinator) PrepareKey(key *frost.GroupKey) { c.verifier.PrepareKey(ke
 func (c *Coordinator) SetLoad(load scheduler.Load) {
 	c.stepScheduler(func(time.Time) { c.scheduler.SetLoad(load) })
 }
-
-// RecordOutcomes takes the times at which the parties reported the outcome of an envelope that has ended.
-func (c *Coordinator) RecordOutcomes(times scheduler.OutcomeTimes) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.scheduler.RecordOutcomes(time.Now(), times)
-}

@@ -108,7 +108,7 @@ func (e *Engine) handleResponse(current *epoch, id protocol.PartyID, response *w
 		current.keys.addAnswers(id, body.Keys)
 	case *wire.ClientResponse_Outcome:
 		if s := e.submissions.findSubmission(body.Outcome.GetSubmissionId(), current); s != nil {
-			s.handleOutcome(now, id, body.Outcome)
+			s.handleOutcome(id, body.Outcome)
 		}
 	case *wire.ClientResponse_OldPositions:
 		if s := e.submissions.findSubmission(body.OldPositions.GetSubmissionId(), current); s != nil {

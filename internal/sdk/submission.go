@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/coordinator"
-	"github.com/purlane/custody/internal/coordinator/scheduler"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/platform/wait"
@@ -41,11 +40,10 @@ type submission struct {
 
 	mutex sync.Mutex // guards the fields below
 	// conns holds the connection on which each party has the envelope, or nil.
-	conns        [protocol.PartyCount]*transport.Conn
-	outcomes     answerTally
-	outcomeTimes scheduler.OutcomeTimes
-	notAdmitted  protocol.PartySet
-	oldReports   answerTally
+	conns       [protocol.PartyCount]*transport.Conn
+	outcomes    answerTally
+	notAdmitted protocol.PartySet
+	oldReports  answerTally
 	// Each party has its own backoff, so that a faulty one cannot delay the others.
 	resendAt [protocol.PartyCount]time.Time
 	backoffs [protocol.PartyCount]wait.Backoff
@@ -94,7 +92,7 @@ func runSubmission(sent *envelope, current *epoch) {
 	}
 	<-s.ctx.Done()
 	s.workers.Wait()
-	current.coordinator.RecordOutcomes(s.releaseEnvelope())
+	s.releaseEnvelope()
 }
 
 func (s *submission) startSigning(positions []uint32) {
@@ -163,8 +161,8 @@ func (s *submission) sendJobs(session *coordinator.Session, job *wire.Job) {
 	s.engine.metrics.sentBytes.Add(float64(session.SendJobs(job)))
 }
 
-// releaseEnvelope lets the parties forget the submission, and returns when each reported its outcome.
-func (s *submission) releaseEnvelope() scheduler.OutcomeTimes {
+// releaseEnvelope lets the parties forget the submission.
+func (s *submission) releaseEnvelope() {
 	release := transport.Marshal(&wire.ClientRequest{Body: &wire.ClientRequest_Release{Release: s.id}})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -173,17 +171,13 @@ func (s *submission) releaseEnvelope() scheduler.OutcomeTimes {
 			conn.SendFrame(release)
 		}
 	}
-	return s.outcomeTimes
 }
 
 // handleOutcome accepts an outcome that three parties have given. They match in
 // every byte, so a faulty party cannot select the detail that the caller sees.
-func (s *submission) handleOutcome(now time.Time, id protocol.PartyID, outcome *wire.Outcome) {
+func (s *submission) handleOutcome(id protocol.PartyID, outcome *wire.Outcome) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.outcomeTimes[id-1].IsZero() {
-		s.outcomeTimes[id-1] = now
-	}
 	// After a split the parts may have the requests, so an ended submission resolves none.
 	if s.ctx.Err() != nil || s.isOrdered() || !s.isWellFormed(outcome) || !s.outcomes.addAnswer(id, outcome) {
 		return

@@ -22,11 +22,6 @@
 // time doubles with each repetition. The party then gets one job at a time, and more as it answers
 // them.
 //
-// Such a trial delays its task if the party is still slow, and one of hundreds of clients has so
-// few tasks that the trials would set its p99. But every party reports the outcome of every
-// envelope. So among parties without a penalty, one whose outcomes lag is chosen last, and needs no
-// trial to show that it has caught up.
-//
 // # Hedges
 //
 // A hedge is a further session for a task that has a late one. The earlier session keeps running,

@@ -109,8 +109,6 @@ type Scheduler struct {
 	scatteredAt time.Time
 
 	available protocol.PartySet
-	// behind holds the parties whose outcomes lag.
-	behind protocol.PartySet
 	// inspectedAt is when assessment was made.
 	inspectedAt time.Time
 	assessment  assessment

@@ -93,8 +93,8 @@ func (s *Scheduler) removeDepleted(candidates protocol.PartySet, nonceCount int,
 }
 
 // selectSigners returns count of candidates: first those outside avoided, then the
-// preferred ones, those that are not behind, those within their credit, the least loaded
-// and the least recently used.
+// preferred ones, those within their credit, the least loaded and the least
+// recently used.
 func (s *Scheduler) selectSigners(candidates protocol.PartySet, count int, avoided protocol.PartySet) protocol.PartySet {
 	compareMembership := func(set protocol.PartySet, a, b protocol.PartyID) int {
 		return (set & protocol.NewPartySet(a)).Count() - (set & protocol.NewPartySet(b)).Count()
@@ -110,7 +110,6 @@ func (s *Scheduler) selectSigners(candidates protocol.PartySet, count int, avoid
 		return cmp.Or(
 			compareMembership(avoided, a, b),
 			compareMembership(s.assessment.preferred, b, a),
-			compareMembership(s.behind, a, b),
 			compareMembership(overLimit, a, b),
 			cmp.Compare(s.getParty(a).load, s.getParty(b).load),
 			cmp.Compare(s.getParty(a).lastSessionID, s.getParty(b).lastSessionID),
