@@ -119,7 +119,7 @@ Three changes save CPU time. Each gain is that of its own functions in the profi
 | A ping reads running totals, instead of summing 400 clients' load. | 0.12 | 0.04 |
 | A checkpoint wakes only the submissions and jobs that it covers. | a quarter of all wake-ups | not traced |
 
-The fourth [chooses a party last while its outcomes lag](../internal/coordinator/scheduler/doc.go). The builds then alternated on a second set of machines, for 40 s each. The table leaves out each run's first 10 s.
+The fourth [chose a party last while its outcomes lagged](#avoiding-a-party-whose-outcomes-lag), and was removed again. The builds then alternated on a second set of machines, for 40 s each. The table leaves out each run's first 10 s.
 The p99 is the median over all seconds and load generators of the SDK clients.
 
 | Build | Misses | p50, ms | p99, ms | Cores of all replicas | Of all signers | Steal of the three worst parties, % |
@@ -142,3 +142,27 @@ These settings of the temporary build alternated on the same machines, in two ru
 | `GOGC=200` in every process | 18.1; 18.4 | 62; 62 | 386; 414 | 37, 21, 12; 29, 24, 16 |
 
 So my guess that the blocks cost much at this rate was wrong.
+
+### Avoiding a party whose outcomes lag
+
+A client learns that a party is slow only by giving it a job, and tries again after each penalty. One of 400 clients sends two envelopes a second, so I expected those trials to set its p99, as the busy run's tail suggested.
+The commit "Choose a party last while its outcomes lag" marked a party whose outcome came over 100 ms after the fifth, and chose it last until one was timely.
+
+Six alternating runs with one party confined to two cores showed only the hosts. Without the rule they had 5,457, 631,032 and 47,956 misses after the first 10 s, and with it 156,563, 151,783 and 166.
+So I ran both kinds of client at once, one process of each on every client machine. The figures are without the rule, and then with it.
+
+| Slow parties | The SDK clients' misses | p50, ms | Median p99 of a second, ms |
+|---|---|---|---|
+| one on three cores, and two hosts with 42 and 62% of steal time | 235,000; 159,040 | 1,408; 1,300 | |
+| two hosts with 33 and 38% | 940; 3,440 | 610; 586 | 1,154; 1,120 |
+| one on three cores | 0; 0 | 422; 414 | 709; 701 |
+
+That is at most 3% of the p99. A party that lags for long is reported as not caught up, and gets no jobs anyway. The rule would also have hidden a slow party from the alert on its standing, so the next commit removes it.
+
+## What stands in the way
+
+- **The client queue, 203 of 361 ms.** Halving the gap would save 100 ms, and double the envelopes. The step from 16 clients to 400 already costs the servers a quarter more CPU time, 24.2 against 29.8 to 30.5 cores. CPU time is what fails first, so I kept the gap.
+- **No function is worth more than a few percent.** The largest part of a party's work, checking the signing packages, is a tenth of its cores. It is vector arithmetic on jobs of about 70 items.
+- **A party that has fallen behind counts as a third fault.** In one run a host withheld 38% of party 3's CPU time, and that party was at least 3.6 s behind when two others were killed. Nothing was signed for 5 to 7 s, and the cluster then stayed overloaded
+  for the remaining 12 s, with 1,320,180 misses in all. With two faulty parties, 100,000 payouts/s need five hosts that each withhold less than about a third.
+- **Gateways that start together with 400 clients refuse calls** for about 5 s, in 8 of the 17 runs on the second machines that had no slow party. That is a [known bug](bugs/gateway-starts-with-many-clients.md).
