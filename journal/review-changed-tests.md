@@ -155,3 +155,4 @@ A model that did not write the [rule](credit-rule.md) judged the tests that chan
 | The two tests `TestCatchUpFetchesOnly…`, in "Fetch a small backlog at once after a catch-up" | The expected failure is an assertion, at the original limit. | [The bug](bugs/resend-wait-delays-fetch.md) is fixed. |
 | `TestEnvelopeThatIsNotResentIsFetched` and `TestWaitForResendsOverlapsTheEndOfTheCatchUp`, in the same commit | The party misses two envelopes instead of one. The limits are unchanged. | One envelope is now fetched at once, so neither test would reach the wait that it examines. |
 | `TestSelectiveProposalsBesideSlowDisksKeepPromisedLatency`, in "Record more attacks by faulty leaders beside slow disks" | Its set-up moved into a helper. The faults, the limits and the simulated p99 are unchanged. | A new test of the same bug shares it. |
+| `TestAnotherSubmitterCountsAsOneClient`, in "Keep running totals of the clients' open load" | It fills the table with `addLoad` instead of writing its map. The loads and the assertion are unchanged. | The table now also keeps totals. |
