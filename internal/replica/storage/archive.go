@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -126,8 +127,9 @@ func (a *archiveSource) FetchRecords(ctx context.Context, requested RecordRange,
 		return nil, errors.New("the archive does not have it")
 	}
 	records, err := a.readRecords(ctx, requested, verify)
-	if errors.Is(err, errInvalidObject) {
-		a.reportSuspect(a.locateRecord(requested))
+	// A report from the repair's own reads would list the object again as soon as it is repaired.
+	if id := a.locateRecord(requested); errors.Is(err, errInvalidObject) && !slices.Contains(a.catalog.current.Load().Corrupt, id) {
+		a.reportSuspect(id)
 	}
 	return records, err
 }

@@ -186,3 +186,19 @@ func TestLostTagsOrKeptChunksEndCompleteness(t *testing.T) {
 		})
 	}
 }
+
+// A repair tries the archive before it asks the peers, so its own reads of the object fail.
+func TestObjectUnderRepairIsNotReportedAgain(t *testing.T) {
+	t.Parallel()
+	s, lost := newAgedStore(t, getAgedChain()), objectID{TableChunks, 0}
+	assert.RequireNoError(t, os.Remove(filepath.Join(s.bucket.directory, lost.getName())))
+	for _, expectedCount := range []int{1, 0} {
+		s.reopen(nil)
+		_, err := s.NewReader(t.Context(), ReachBackground).ReadRange(RecordRange{Table: TableChunks, First: 20, Count: 1}, 1)
+		assert.CheckErrorText(t, err, errInvalidObject.Error())
+		if count := len(s.archive.suspects); count != expectedCount {
+			t.Errorf("the read made %d reports, expected %d", count, expectedCount)
+		}
+		assert.RequireNoError(t, s.archiver.addCorruptObjects([]objectID{lost}))
+	}
+}
