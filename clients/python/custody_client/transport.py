@@ -1,5 +1,6 @@
 """Single attempts of HTTP calls."""
 
+import codecs
 import http.client
 import json
 import re
@@ -12,6 +13,9 @@ from .errors import CustodyError
 
 # The gateway answers within 10 s of the end of a body.
 SOCKET_TIMEOUT = 15
+
+# The first connection would import this codec in a worker thread. A child that is forked meanwhile would never find it.
+codecs.lookup("idna")
 
 
 def parse_problem(problem: object, description: str, retry_after: float = 0) -> CustodyError:
