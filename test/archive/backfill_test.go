@@ -14,13 +14,15 @@ import (
 	"github.com/purlane/custody/test/cluster"
 	"github.com/purlane/custody/test/largelog"
 	"github.com/purlane/custody/test/s3server"
+	"github.com/purlane/custody/test/suite"
 )
 
 // The rebuilt party has no archive, and its peers have the first segment of blocks only in theirs.
 func TestBackfillFromArchivesOfPeersSurvivesKills(t *testing.T) {
 	const rebuilt, requestCount = protocol.PartyID(7), 300_000
-	c := &s3Cluster{server: s3server.Start(t)}
+	suite.RequireFull(t)
 	cluster.RunInParallelUnderLoad(t)
+	c := &s3Cluster{server: s3server.Start(t)}
 	c.options = devnet.Options{Directory: t.TempDir(), BasePort: cluster.ReservePorts(t), KeyCount: keyCount, EditParty: func(plan *devnet.PartyPlan) error {
 		if plan.ID == rebuilt {
 			return nil

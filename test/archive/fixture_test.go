@@ -25,11 +25,11 @@ var workload = largelog.Workload{KeyCount: keyCount, HasPayouts: true}
 
 type archivingCluster struct{ *cluster.Cluster }
 
-func (c archivingCluster) newStoreCommand(t *testing.T, id protocol.PartyID, arguments ...string) cluster.Command {
+func (c archivingCluster) newStoreCommand(t testing.TB, id protocol.PartyID, arguments ...string) cluster.Command {
 	return cluster.NewCommand(t, append(append([]string{"store"}, arguments...), "--config", setup.GetConfigPath(c.GetParty(id).Directory, "replica"))...)
 }
 
-func (c archivingCluster) waitForReports(t *testing.T, parties protocol.PartySet, goal string, isReached func(*status.Report) bool) {
+func (c archivingCluster) waitForReports(t testing.TB, parties protocol.PartySet, goal string, isReached func(*status.Report) bool) {
 	t.Helper()
 	for _, id := range parties.ListMembers() {
 		cluster.WaitUntil(t, fmt.Sprintf("%s at %s", goal, id), func() error {
@@ -42,14 +42,14 @@ func (c archivingCluster) waitForReports(t *testing.T, parties protocol.PartySet
 	}
 }
 
-func (c archivingCluster) fetchReceipt(t *testing.T, number uint64) (*receipt.Receipt, *client.Error) {
+func (c archivingCluster) fetchReceipt(t testing.TB, number uint64) (*receipt.Receipt, *client.Error) {
 	request, _ := workload.BuildRequest(number)
 	return cluster.CallUntilDefinitive(t, func(ctx context.Context) (*receipt.Receipt, error) {
 		return c.Client.GetReceipt(ctx, request.RequestID)
 	})
 }
 
-func (c archivingCluster) requireLookup(t *testing.T, number uint64) *receipt.Receipt {
+func (c archivingCluster) requireLookup(t testing.TB, number uint64) *receipt.Receipt {
 	t.Helper()
 	signed, refusal := c.fetchReceipt(t, number)
 	if refusal != nil {
@@ -61,7 +61,7 @@ func (c archivingCluster) requireLookup(t *testing.T, number uint64) *receipt.Re
 }
 
 // requireRetryAndConflict takes two numbers, because the retry makes the parties hold its chunk.
-func (c archivingCluster) requireRetryAndConflict(t *testing.T, retriedNumber, conflictingNumber uint64) {
+func (c archivingCluster) requireRetryAndConflict(t testing.TB, retriedNumber, conflictingNumber uint64) {
 	t.Helper()
 	request, salt := workload.BuildRequest(retriedNumber)
 	if signed := c.Sign(t, request); !bytes.Equal(signed.Salt[:], salt[:]) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -32,6 +33,7 @@ import (
 	"github.com/purlane/custody/test/cluster"
 	"github.com/purlane/custody/test/largelog"
 	"github.com/purlane/custody/test/s3server"
+	"github.com/purlane/custody/test/suite"
 )
 
 const (
@@ -44,25 +46,59 @@ type s3Cluster struct {
 	archivingCluster
 	options devnet.Options
 	server  *s3server.Server
+	// checksLatency adds the limits of wall-clock time, which hold only on an idle machine.
+	checksLatency bool
 }
 
 // The replicas are the production binary, with its real segment sizes and the lowest local_retention. The
 // history is three days old. The steps share one cluster, and each depends on the earlier ones.
 func TestOldDataInS3(t *testing.T) {
-	c := &s3Cluster{server: s3server.Start(t)}
+	suite.RequireFull(t)
 	cluster.RunInParallelUnderLoad(t)
+	for _, step := range startOldCluster(t).listSteps() {
+		if !t.Run(step.name, func(t *testing.T) { step.check(t) }) {
+			return
+		}
+	}
+}
+
+// BenchmarkOldDataInS3 is TestOldDataInS3 with checksLatency.
+func BenchmarkOldDataInS3(b *testing.B) {
+	for b.Loop() {
+		c := startOldCluster(b)
+		c.checksLatency = true
+		for _, step := range c.listSteps() {
+			step.check(b)
+		}
+	}
+}
+
+type step struct {
+	name  string
+	check func(testing.TB)
+}
+
+func (c *s3Cluster) listSteps() []step {
+	return []step{
+		{"reads", c.checkReads},
+		// These two steps need entries that no party has cached, so they precede the audit in checkSlowBucket.
+		{"paused bucket", c.checkPausedBucket},
+		{"lost object", c.checkLostObject},
+		{"slow bucket", c.checkSlowBucket},
+		{"rebuilt party", c.checkRebuiltParty},
+	}
+}
+
+// startOldCluster returns a cluster that has its first segments only in the bucket.
+func startOldCluster(t testing.TB) *s3Cluster {
+	c := &s3Cluster{server: s3server.Start(t)}
 	c.options = devnet.Options{Directory: t.TempDir(), BasePort: cluster.ReservePorts(t), KeyCount: keyCount, EditParty: c.configureArchive}
 	createOldCluster(t, c.options)
 	c.deleteOldData(t)
-	_ = t.Run("reads", c.checkReads) &&
-		// These two steps need entries that no party has cached, so they precede the audit in checkSlowBucket.
-		t.Run("paused bucket", c.checkPausedBucket) &&
-		t.Run("lost object", c.checkLostObject) &&
-		t.Run("slow bucket", c.checkSlowBucket) &&
-		t.Run("rebuilt party", c.checkRebuiltParty)
+	return c
 }
 
-func createOldCluster(t *testing.T, options devnet.Options) {
+func createOldCluster(t testing.TB, options devnet.Options) {
 	cluster.CreateAged(t, options, 72*time.Hour)
 	assert.RequireNoError(t, largelog.ExtendLog(t.Context(), options.Directory, largelog.Options{
 		Workload: workload, RequestCount: segmentEntryCount + 1000, RequestsPerEnvelope: 500, EnvelopesPerBlock: 1, EmptyBlockCount: largelog.ArchivableBlockCount,
@@ -96,7 +132,7 @@ func isArchived(report *status.Report) bool {
 }
 
 // deleteOldData appends the blocks that must follow the first step of a deletion while the cluster is stopped, since it would take hours to order them.
-func (c *s3Cluster) deleteOldData(t *testing.T) {
+func (c *s3Cluster) deleteOldData(t testing.TB) {
 	c.Cluster = cluster.Start(t, c.options)
 	for _, id := range protocol.AllParties.ListMembers() {
 		c.newStoreCommand(t, id, "init-archive").RequireSuccess(t)
@@ -128,11 +164,11 @@ func (c *s3Cluster) deleteOldData(t *testing.T) {
 	}
 }
 
-func (c *s3Cluster) fetchPublic(t *testing.T, id protocol.PartyID, path string) ([]byte, error) {
+func (c *s3Cluster) fetchPublic(t testing.TB, id protocol.PartyID, path string) ([]byte, error) {
 	return clusterstatus.FetchBody(t.Context(), c.GetParty(id).PublicURL+path)
 }
 
-func (c *s3Cluster) checkReads(t *testing.T) {
+func (c *s3Cluster) checkReads(t testing.TB) {
 	c.requireRetryAndConflict(t, 200_000, 210_000)
 	looked := c.requireLookup(t, 220_000)
 	// No envelope has made the parties hold these entries.
@@ -153,29 +189,64 @@ func (c *s3Cluster) checkReads(t *testing.T) {
 	}
 }
 
+// callConcurrently makes one call for each of 100 scattered requests, and returns the errors by request number.
+func callConcurrently(t testing.TB, name string, firstNumber uint64, call func(number uint64) error) map[uint64]error {
+	const scatteredCount, stride = 100, 601
+	errorByNumber, start := map[uint64]error{}, time.Now()
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for i := range uint64(scatteredCount) {
+		calls.Go(func() {
+			number := firstNumber + i*stride
+			if err := call(number); err != nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				errorByNumber[number] = err
+			}
+		})
+	}
+	calls.Wait()
+	t.Logf("%d concurrent %s of scattered entries took %s, and %d failed", scatteredCount, name, time.Since(start), len(errorByNumber))
+	return errorByNumber
+}
+
+func (c *s3Cluster) checkScatteredCalls(t testing.TB) {
+	checkReceipt := func(number uint64, signed *receipt.Receipt, err error) error {
+		request, salt := workload.BuildRequest(number)
+		if err == nil && (!bytes.Equal(signed.Salt, salt[:]) || !bytes.Equal(signed.Message, request.Message)) {
+			t.Errorf("request %d has the receipt %+v, expected the logged salt and message", number, signed)
+		}
+		return err
+	}
+	retryRequest := func(number uint64) error {
+		request, _ := workload.BuildRequest(number)
+		signed, err := c.Client.Sign(t.Context(), request)
+		return checkReceipt(number, signed, err)
+	}
+	lookUpRequest := func(number uint64) error {
+		request, _ := workload.BuildRequest(number)
+		signed, err := c.Client.GetReceipt(t.Context(), request.RequestID)
+		return checkReceipt(number, signed, err)
+	}
+	for number, err := range callConcurrently(t, "retries", 600_000, retryRequest) {
+		t.Errorf("the retry of request %d has error %v", number, err)
+	}
+	// A party waits 1 s for the messages, and the lookups take 4 s of CPU time. So a busy machine causes
+	// the two codes of a timeout. TestScatteredMessagesAreFetchedConcurrently has that limit in virtual time.
+	for number, err := range callConcurrently(t, "lookups", 700_000, lookUpRequest) {
+		if code := client.AsError(err).Code; c.checksLatency || code != client.CodeArchived && code != client.CodeUnavailable {
+			t.Errorf("the lookup of request %d has error %v", number, err)
+			continue
+		}
+		cluster.WaitUntil(t, fmt.Sprint("the receipt of request ", number), func() error { return lookUpRequest(number) })
+	}
+}
+
 // checkSlowBucket gives the bucket the latency of a provider's.
-func (c *s3Cluster) checkSlowBucket(t *testing.T) {
+func (c *s3Cluster) checkSlowBucket(t testing.TB) {
 	c.server.SetDelay(50 * time.Millisecond)
 	defer c.server.SetDelay(0)
-	const scatteredCount, stride = 100, 601
-	for name, firstNumber := range map[string]uint64{"retries": 600_000, "lookups": 700_000} {
-		start := time.Now()
-		var calls sync.WaitGroup
-		for i := range uint64(scatteredCount) {
-			calls.Go(func() {
-				request, salt := workload.BuildRequest(firstNumber + i*stride)
-				call := func() (*receipt.Receipt, error) { return c.Client.Sign(t.Context(), request) }
-				if name == "lookups" {
-					call = func() (*receipt.Receipt, error) { return c.Client.GetReceipt(t.Context(), request.RequestID) }
-				}
-				if signed, err := call(); err != nil || !bytes.Equal(signed.Salt, salt[:]) || !bytes.Equal(signed.Message, request.Message) {
-					t.Errorf("one of the %s has the receipt %+v and error %v", name, signed, err)
-				}
-			})
-		}
-		calls.Wait()
-		t.Logf("%d concurrent %s of scattered entries took %s", scatteredCount, name, time.Since(start))
-	}
+	c.checkScatteredCalls(t)
 
 	auditStart := time.Now()
 	// The audit reads and verifies every entry bundle and tile.
@@ -205,7 +276,7 @@ func (c *s3Cluster) checkSlowBucket(t *testing.T) {
 }
 
 // measureFreshPayouts signs each with one call, which must succeed, and returns the longest latency.
-func (c *s3Cluster) measureFreshPayouts(t *testing.T, duration time.Duration) (longest time.Duration) {
+func (c *s3Cluster) measureFreshPayouts(t testing.TB, duration time.Duration) (longest time.Duration) {
 	for end := time.Now().Add(duration); time.Now().Before(end); {
 		request, start := cluster.NewRequest(0), time.Now()
 		signed, err := c.Client.Sign(t.Context(), request)
@@ -219,7 +290,25 @@ func (c *s3Cluster) measureFreshPayouts(t *testing.T, duration time.Duration) (l
 	return longest
 }
 
-func (c *s3Cluster) checkPausedBucket(t *testing.T) {
+// checkPublicLookupFails expects status 503, which a party sends after 2.5 s.
+// TestSilentSourcesCause503BeforeTheClientsTimeOut has the limit of 3 s in virtual time.
+func (c *s3Cluster) checkPublicLookupFails(t testing.TB, requestID string) {
+	reader := &http.Client{Timeout: cluster.Timeout}
+	if c.checksLatency {
+		reader.Timeout = 3 * time.Second
+	}
+	response, err := reader.Do(assert.RequireValue(http.NewRequestWithContext(t.Context(), http.MethodGet, c.GetParty(1).PublicURL+"/lookup/request/"+requestID, nil)))
+	if err != nil {
+		t.Errorf("the public lookup has error %v, expected status 503", err)
+		return
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("the public lookup has status %d, expected 503", response.StatusCode)
+	}
+}
+
+func (c *s3Cluster) checkPausedBucket(t testing.TB) {
 	before := c.measureFreshPayouts(t, 3*time.Second)
 	c.server.Pause(t)
 	var calls sync.WaitGroup
@@ -236,10 +325,7 @@ func (c *s3Cluster) checkPausedBucket(t *testing.T) {
 				t.Errorf("an old request has error %v while no bucket answers, expected the code unavailable", err)
 			}
 		})
-		calls.Go(func() {
-			_, err := c.fetchPublic(t, 1, "/lookup/request/"+request.RequestID)
-			assert.CheckErrorText(t, err, "503")
-		})
+		calls.Go(func() { c.checkPublicLookupFails(t, request.RequestID) })
 	}
 	// The parties hold this entry, but not its message.
 	calls.Go(func() {
@@ -258,12 +344,21 @@ func (c *s3Cluster) checkPausedBucket(t *testing.T) {
 	c.waitForReports(t, protocol.AllParties, "completeness", isArchived)
 }
 
-func (c *s3Cluster) checkLostObject(t *testing.T) {
+func (c *s3Cluster) checkLostObject(t testing.TB) {
 	const name = "party-5/" + firstChunksPath
 	assert.RequireNoError(t, c.server.Client.RemoveObject(t.Context(), s3server.Bucket, name, minio.RemoveObjectOptions{}))
+	const failedReadsMetric, prefetchedEntryCount = "custody_archive_failed_reads_total", 256
+	index, previousCount := 400_000, c.readMetric(t, 5, failedReadsMetric)
 	cluster.WaitUntil(t, "an entry from a peer's archive", func() error {
-		_, err := c.fetchPublic(t, 5, "/entry/400000")
-		return err
+		if _, err := c.fetchPublic(t, 5, fmt.Sprint("/entry/", index)); err != nil {
+			return err
+		}
+		// A peer that answers before a slow bucket cancels the party's own read, which then reports no loss.
+		if c.readMetric(t, 5, failedReadsMetric) == previousCount {
+			index += prefetchedEntryCount
+			return errors.New("no read of the lost object has failed")
+		}
+		return nil
 	})
 	cluster.WaitUntil(t, "the repair of the object", func() error {
 		_, err := c.server.Client.StatObject(t.Context(), s3server.Bucket, name, minio.StatObjectOptions{})
@@ -272,12 +367,12 @@ func (c *s3Cluster) checkLostObject(t *testing.T) {
 	c.waitForReports(t, protocol.NewPartySet(5), "completeness", isArchived)
 }
 
-func (c *s3Cluster) readMetric(t *testing.T, id protocol.PartyID, name string) float64 {
+func (c *s3Cluster) readMetric(t testing.TB, id protocol.PartyID, name string) float64 {
 	body := assert.RequireValue(clusterstatus.FetchBody(t.Context(), c.GetParty(id).Replica.AdminURL+"/metrics"))
 	return assert.RequireValue(strconv.ParseFloat(string(regexp.MustCompile(`(?m)^` + name + ` (\S+)$`).FindSubmatch(body)[1]), 64))
 }
 
-func (c *s3Cluster) checkRebuiltParty(t *testing.T) {
+func (c *s3Cluster) checkRebuiltParty(t testing.TB) {
 	const rebuilt = protocol.PartyID(6)
 	party := c.GetParty(rebuilt)
 	party.Kill()
