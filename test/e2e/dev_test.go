@@ -18,6 +18,7 @@ import (
 	"github.com/purlane/custody/internal/dev/devnet"
 	"github.com/purlane/custody/internal/operator/clusterstatus"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/cluster"
 	"github.com/purlane/custody/test/suite"
 )
@@ -62,7 +63,17 @@ func listPIDs(manifest *devnet.Manifest) []int {
 	return pids
 }
 
-func isAlive(pid int) bool { return syscall.Kill(pid, 0) == nil }
+// openProcesses returns a handle for each PID of manifest. On Linux a handle, unlike a PID,
+// never refers to a later process or thread.
+func openProcesses(manifest *devnet.Manifest) map[int]*os.Process {
+	processByPID := map[int]*os.Process{}
+	for _, pid := range listPIDs(manifest) {
+		processByPID[pid] = assert.RequireValue(os.FindProcess(pid))
+	}
+	return processByPID
+}
+
+func isAlive(process *os.Process) bool { return process.Signal(syscall.Signal(0)) == nil }
 
 // requireFirstAttemptSigns checks the promise of dev.json, and so does not retry.
 func requireFirstAttemptSigns(t *testing.T, endpoint *cluster.Endpoint) {
@@ -78,11 +89,12 @@ func TestDevLifecycle(t *testing.T) {
 	directory, basePort := filepath.Join(t.TempDir(), "new directory"), cluster.ReservePorts(t)
 	dev := startDev(t, directory, basePort, "--keys", "3")
 	endpoint := waitForManifest(t, dev, directory, 0)
+	processByPID := openProcesses(endpoint.Manifest)
 	if summary := cluster.NewCommand(t, "audit", "--policy", endpoint.Manifest.PolicyFile).RequireSuccess(t); !strings.Contains(summary, " 0 requests, 3 keys") {
 		t.Errorf("audit of a new cluster says %q, expected 0 requests and 3 keys", summary)
 	}
 	requireFirstAttemptSigns(t, endpoint)
-	checkManifestFormat(t, directory, basePort)
+	checkManifestFormat(t, directory, basePort, processByPID)
 	receipts := endpoint.SignWithEveryKey(t)
 
 	otherPort := strconv.Itoa(cluster.ReservePorts(t))
@@ -91,10 +103,10 @@ func TestDevLifecycle(t *testing.T) {
 		t.Fatalf("the refused dev disturbed dev.json: %v", err)
 	}
 
-	checkChildrenRestartFromCommand(t, dev, endpoint)
+	checkChildrenRestartFromCommand(t, dev, endpoint, processByPID)
 
 	cluster.RequireNoError(t, dev.Stop())
-	if survivors := slices.DeleteFunc(listPIDs(endpoint.Manifest), func(pid int) bool { return !isAlive(pid) }); len(survivors) > 0 {
+	if survivors := slices.DeleteFunc(listPIDs(endpoint.Manifest), func(pid int) bool { return !isAlive(processByPID[pid]) }); len(survivors) > 0 {
 		t.Fatalf("processes %v outlived dev", survivors)
 	}
 	checkServerLogs(t, endpoint.Manifest)
@@ -114,7 +126,7 @@ func TestDevLifecycle(t *testing.T) {
 }
 
 // checkManifestFormat decodes dev.json without the type that wrote it.
-func checkManifestFormat(t *testing.T, directory string, basePort int) {
+func checkManifestFormat(t *testing.T, directory string, basePort int, processByPID map[int]*os.Process) {
 	var manifest struct {
 		Origin     string `json:"origin"`
 		PolicyFile string `json:"policy_file"`
@@ -163,7 +175,7 @@ func checkManifestFormat(t *testing.T, directory string, basePort int) {
 		var roles []string
 		for _, process := range party.Processes {
 			roles, pids[process.PID] = append(roles, process.Role), true
-			if !isAlive(process.PID) || !filepath.IsAbs(process.Command[0]) || process.Command[1] != process.Role {
+			if !isAlive(processByPID[process.PID]) || !filepath.IsAbs(process.Command[0]) || process.Command[1] != process.Role {
 				t.Errorf("%s has the process %+v, expected a live one with an absolute command", name, process)
 			}
 		}
@@ -176,13 +188,13 @@ func checkManifestFormat(t *testing.T, directory string, basePort int) {
 
 // checkChildrenRestartFromCommand kills three parties, so that signing depends on
 // the one that it restarts, without environment and in another directory.
-func checkChildrenRestartFromCommand(t *testing.T, dev *devnet.Process, endpoint *cluster.Endpoint) {
+func checkChildrenRestartFromCommand(t *testing.T, dev *devnet.Process, endpoint *cluster.Endpoint, processByPID map[int]*os.Process) {
 	killed := endpoint.Manifest.Parties[:3]
 	for _, party := range killed {
 		for _, process := range party.Processes {
-			cluster.RequireNoError(t, syscall.Kill(process.PID, syscall.SIGKILL))
+			cluster.RequireNoError(t, processByPID[process.PID].Kill())
 			cluster.WaitUntil(t, "the exit of a killed process", func() error {
-				if isAlive(process.PID) {
+				if isAlive(processByPID[process.PID]) {
 					return fmt.Errorf("PID %d is alive", process.PID)
 				}
 				return nil

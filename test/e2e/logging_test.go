@@ -14,6 +14,7 @@ import (
 
 	"github.com/purlane/custody/internal/dev/devnet"
 	"github.com/purlane/custody/internal/gateway/gatewayclient"
+	"github.com/purlane/custody/internal/operator/clusterstatus"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
@@ -68,6 +69,13 @@ func TestServersSignAndStopWithBlockedOrClosedStandardError(t *testing.T) {
 		running.CheckReceipt(t, request, signed)
 		if isClosed {
 			cluster.WaitUntil(t, "the gateway counts dropped lines", func() error { return checkDroppedLines(running.Manifest.Gateway.AdminURL) })
+		}
+		// The receipt needs only one of the parties, and a process that is still starting has no handler for SIGTERM.
+		for _, server := range servers {
+			cluster.WaitUntil(t, "the admin listener of "+server.Name, func() error {
+				_, err := clusterstatus.FetchBody(t.Context(), server.AdminURL+"/metrics")
+				return err
+			})
 		}
 		for _, server := range servers {
 			assert.RequireNoError(t, server.Stop())

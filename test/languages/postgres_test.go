@@ -1,7 +1,6 @@
 package languages
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -86,22 +85,21 @@ func TestPostgresExamplePaysEachRowOnce(t *testing.T) {
 		t.Cleanup(kill)
 		return kill
 	}
-	// This lock lets a worker select its rows and get their receipts, but not store them.
-	const blocksUpdates = "BEGIN; LOCK payouts IN SHARE MODE; SELECT pg_sleep(3600)"
 	random := rand.New(rand.NewPCG(1, 2))
 	for round := range killCount {
 		if round == killCount/2 {
-			locker := exec.Command("psql", "-Xq", "-d", table.connection, "-c", blocksUpdates)
-			assert.RequireNoError(t, locker.Start())
-			table.waitForSession(t, "wait_event = 'PgSleep'")
+			// This lock lets a worker select its rows and get their receipts, but not store them.
+			unlockTable := table.lockTable(t, "SHARE")
 			kill := startWorker()
-			table.waitForSession(t, "wait_event_type = 'Lock' AND query LIKE 'UPDATE%'")
+			table.waitForSessions(t, 1, "wait_event_type = 'Lock' AND query LIKE 'UPDATE%'")
 			kill()
-			table.runQuery(t, "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
-			assert.CheckErrorText(t, locker.Wait(), "exit status 1")
+			unlockTable()
 		}
+		// This lock holds both workers in their first transaction. A poll could miss all transactions of running workers.
+		unlockTable := table.lockTable(t, "EXCLUSIVE")
 		killFirst, killSecond := startWorker(), startWorker()
-		table.waitForSession(t, "state = 'idle in transaction'")
+		table.waitForSessions(t, 2, "wait_event_type = 'Lock' AND query LIKE 'SELECT request_id%'")
+		unlockTable()
 		time.Sleep(time.Duration(random.IntN(300)) * time.Millisecond)
 		killFirst()
 		killSecond()
@@ -142,10 +140,21 @@ func TestPostgresExamplePaysEachRowOnce(t *testing.T) {
 	}
 }
 
-func (d database) waitForSession(t *testing.T, condition string) {
-	cluster.WaitUntil(t, "a session has "+condition, func() error {
-		if d.runQuery(t, "SELECT 1 FROM pg_stat_activity WHERE "+condition) == "" {
-			return errors.New("none has")
+// lockTable returns once a session holds the table's lock in mode.
+func (d database) lockTable(t *testing.T, mode string) (unlockTable func()) {
+	locker := exec.Command("psql", "-Xq", "-d", d.connection, "-c", "BEGIN; LOCK payouts IN "+mode+" MODE; SELECT pg_sleep(3600)")
+	assert.RequireNoError(t, locker.Start())
+	d.waitForSessions(t, 1, "wait_event = 'PgSleep'")
+	return func() {
+		d.runQuery(t, "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+		assert.CheckErrorText(t, locker.Wait(), "exit status 1")
+	}
+}
+
+func (d database) waitForSessions(t *testing.T, minCount int, condition string) {
+	cluster.WaitUntil(t, "sessions with "+condition, func() error {
+		if count := strings.Count(d.runQuery(t, "SELECT 1 FROM pg_stat_activity WHERE "+condition), "\n"); count < minCount {
+			return fmt.Errorf("there are %d, expected at least %d", count, minCount)
 		}
 		return nil
 	})
