@@ -7,6 +7,7 @@ import (
 
 	"github.com/purlane/custody/internal/approver/service"
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/platform/heap"
 	"github.com/purlane/custody/internal/signer/locked"
 )
 
@@ -22,6 +23,6 @@ func (c *approverCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	defer runtime.KeepAlive(allocateBallast())
+	defer runtime.KeepAlive(heap.AllocateBallast())
 	return service.Run(ctx, configuration, logger)
 }

@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/purlane/custody/bank"
+	"github.com/purlane/custody/internal/platform/heap"
 	"github.com/purlane/custody/internal/platform/process"
 	"github.com/purlane/custody/receipt"
 )
@@ -195,7 +196,7 @@ func (*bankAcceptCommand) Help() string {
 }
 
 func (c *bankAcceptCommand) Run(ctx context.Context) error {
-	defer runtime.KeepAlive(allocateBallast())
+	defer runtime.KeepAlive(heap.AllocateBallast())
 	return c.useLedger(ctx, func(ledger *bank.Ledger, receipts io.Reader, options bank.AcceptOptions) (err error) {
 		options.AllowWithoutQuorum, options.CorrectAccounts = c.AllowWithoutQuorum, c.AcceptAccount
 		if c.Keys != nil {

@@ -7,6 +7,7 @@ import (
 	"runtime"
 
 	"github.com/purlane/custody/bank"
+	"github.com/purlane/custody/internal/platform/heap"
 )
 
 type bankExportCommand struct {
@@ -20,7 +21,7 @@ func (*bankExportCommand) Help() string {
 }
 
 func (c *bankExportCommand) Run() error {
-	defer runtime.KeepAlive(allocateBallast())
+	defer runtime.KeepAlive(heap.AllocateBallast())
 	ledger, err := bank.Open(c.Ledger.State)
 	if err != nil {
 		return err

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"runtime/debug"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,6 +18,7 @@ import (
 	"github.com/purlane/custody/internal/dev/loadgen"
 	"github.com/purlane/custody/internal/gateway"
 	"github.com/purlane/custody/internal/gateway/gatewayclient"
+	"github.com/purlane/custody/internal/platform/heap"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
 )
@@ -62,9 +62,7 @@ type benchCommand struct {
 }
 
 func (c *benchCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(benchGCPercent)
-	}
+	heap.ConfigureBenchCollector()
 	if c.GatewayURL != "" || c.Frames {
 		c.Via = "gateway"
 	}

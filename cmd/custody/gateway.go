@@ -7,6 +7,7 @@ import (
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/gateway"
+	"github.com/purlane/custody/internal/platform/heap"
 )
 
 type gatewayCommand struct {
@@ -18,7 +19,7 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	defer runtime.KeepAlive(allocateBallast())
-	go maintainMemoryLimit(ctx, gatewayMemoryLimit)
+	defer runtime.KeepAlive(heap.AllocateBallast())
+	go heap.MaintainMemoryLimit(ctx, heap.GatewayMemoryLimit)
 	return gateway.Run(ctx, configuration, logger)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/payoutfile"
+	"github.com/purlane/custody/internal/platform/heap"
 	"github.com/purlane/custody/internal/verify/audit"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/internal/verify/reconcile"
@@ -36,7 +37,7 @@ func (*reconcileCommand) Help() string {
 }
 
 func (c *reconcileCommand) Run(ctx context.Context) error {
-	defer runtime.KeepAlive(allocateBallast())
+	defer runtime.KeepAlive(heap.AllocateBallast())
 	options := reconcile.Options{Selection: reconcile.Selection{From: c.From, To: c.To}, KeyIDs: c.Key, SubmitterID: c.Submitter, ReceiptPaths: c.Receipts}
 	if options.FollowsChains = c.FollowChains; c.FollowChains && len(c.Key) == 0 {
 		return errors.New("--follow-chains needs --key")

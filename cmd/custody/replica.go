@@ -7,6 +7,7 @@ import (
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/platform/descriptors"
+	"github.com/purlane/custody/internal/platform/heap"
 	"github.com/purlane/custody/internal/platform/process"
 	"github.com/purlane/custody/internal/replica/node"
 )
@@ -28,6 +29,6 @@ func (c *replicaCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if c.Cores > 0 {
 		runtime.GOMAXPROCS(min(int(c.Cores), runtime.GOMAXPROCS(0)))
 	}
-	defer runtime.KeepAlive(configureReplicaCollector())
+	defer runtime.KeepAlive(heap.ConfigureReplicaCollector())
 	return node.Run(ctx, configuration, logger.With("self", configuration.Party.String()))
 }

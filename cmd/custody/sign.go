@@ -12,6 +12,7 @@ import (
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/payoutfile"
 	"github.com/purlane/custody/internal/payoutfile/signing"
+	"github.com/purlane/custody/internal/platform/heap"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -68,7 +69,7 @@ type signCommand struct {
 }
 
 func (c *signCommand) Run(ctx context.Context) error {
-	defer runtime.KeepAlive(allocateBallast())
+	defer runtime.KeepAlive(heap.AllocateBallast())
 	readOptions, err := c.Format.buildOptionsForKey(c.Key)
 	if err != nil {
 		return err

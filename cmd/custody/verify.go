@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/purlane/custody/internal/platform/heap"
 	"github.com/purlane/custody/internal/verify/receiptfile"
 	"github.com/purlane/custody/receipt"
 )
@@ -21,7 +22,7 @@ type verifyCommand struct {
 }
 
 func (c *verifyCommand) Run(ctx context.Context) error {
-	defer runtime.KeepAlive(allocateBallast())
+	defer runtime.KeepAlive(heap.AllocateBallast())
 	policy, err := receipt.LoadPolicy(c.Policy)
 	if err != nil {
 		return err

@@ -1,4 +1,4 @@
-package main
+package heap
 
 import (
 	"context"
@@ -17,12 +17,12 @@ func TestMemoryLimitReducesHeapGrowthOnlyToItsMinimum(t *testing.T) {
 	for _, test := range []struct {
 		limit                  int64
 		minPercent, maxPercent uint64
-	}{{1 << 20, 110, 100 + minHeapGrowthPercent}, {gatewayMemoryLimit, 190, 210}} {
+	}{{1 << 20, 110, 100 + minHeapGrowthPercent}, {GatewayMemoryLimit, 190, 210}} {
 		synctest.Test(t, func(t *testing.T) {
 			debug.FreeOSMemory() // Free pages above the limit would lower the goal until they are released.
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
-			go maintainMemoryLimit(ctx, test.limit)
+			go MaintainMemoryLimit(ctx, test.limit)
 			synctest.Wait()
 			samples := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/live:bytes"}}
 			metrics.Read(samples)

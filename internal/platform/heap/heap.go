@@ -1,4 +1,5 @@
-package main
+// Package heap tunes the garbage collector for each command. It changes nothing if GOGC is set.
+package heap
 
 import (
 	"context"
@@ -11,13 +12,9 @@ import (
 // ballastSize adds at most this much to the resident memory.
 const ballastSize = 128 << 20
 
-// benchGCPercent trades the load generator's memory for CPU time, which it shares
-// with a local cluster. At high rates its stacks are far larger than a ballast.
-const benchGCPercent = 400
-
 const (
-	// gatewayMemoryLimit is the documented 2 GiB, less a margin for the executable and for the collector's delay.
-	gatewayMemoryLimit = 1900 << 20
+	// GatewayMemoryLimit is the documented 2 GiB, less a margin for the executable and for the collector's delay.
+	GatewayMemoryLimit = 1900 << 20
 	// minHeapGrowthPercent bounds the collector's CPU time at four times that of the default, GOGC=100.
 	minHeapGrowthPercent = 25
 	memoryLimitInterval  = 250 * time.Millisecond
@@ -25,11 +22,11 @@ const (
 
 func hasCollectorSettings() bool { return os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" }
 
-// allocateBallast returns memory that is never touched or scanned, but that
+// AllocateBallast returns memory that is never touched or scanned, but that
 // delays garbage collection while the caller keeps it alive. With one goroutine
 // for each call, every collection scans thousands of stacks, however small the
 // heap. Unlike a higher GOGC, a ballast does not multiply the peak of a large heap.
-func allocateBallast() [][]byte {
+func AllocateBallast() [][]byte {
 	if hasCollectorSettings() {
 		return nil
 	}
@@ -47,6 +44,15 @@ func allocateUntouched(byteCount int) [][]byte {
 	return pieces
 }
 
+// ConfigureBenchCollector trades the load generator's memory for CPU time, which it shares
+// with a local cluster. At high rates its stacks are far larger than a ballast.
+func ConfigureBenchCollector() {
+	const gcPercent = 400
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
+}
+
 const (
 	// replicaGCPercent is below the default, because a large live heap is mostly the key table, which has no pointer to scan.
 	replicaGCPercent = 25
@@ -54,9 +60,9 @@ const (
 	replicaMinHeapGrowth = 192 << 20
 )
 
-// configureReplicaCollector starts a collection when the heap has grown by replicaMinHeapGrowth plus
+// ConfigureReplicaCollector starts a collection when the heap has grown by replicaMinHeapGrowth plus
 // replicaGCPercent of the live heap. The caller keeps the result alive.
-func configureReplicaCollector() [][]byte {
+func ConfigureReplicaCollector() [][]byte {
 	if hasCollectorSettings() {
 		return nil
 	}
@@ -65,9 +71,9 @@ func configureReplicaCollector() [][]byte {
 	return allocateUntouched(replicaMinHeapGrowth * 100 / replicaGCPercent)
 }
 
-// maintainMemoryLimit sets the runtime's soft memory limit to limit until ctx ends. It raises that
+// MaintainMemoryLimit sets the runtime's soft memory limit to limit until ctx ends. It raises that
 // while the live heap could not grow by minHeapGrowthPercent, since the collector would then run continuously.
-func maintainMemoryLimit(ctx context.Context, limit int64) {
+func MaintainMemoryLimit(ctx context.Context, limit int64) {
 	if hasCollectorSettings() {
 		return
 	}
