@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -190,6 +191,31 @@ func TestCheckFilesReportsCorruptionThatOpenTolerates(t *testing.T) {
 		})
 	}
 	assert.RequireNoError(t, openTestStore(t, intact).CheckFiles(t.Context()))
+}
+
+func TestCheckFilesAcceptsUnsyncedBlockAboveALostOne(t *testing.T) {
+	const lostHeight, slotOffset = 22, 16 + 22*12
+	intact := newTestChain(24, 25).buildStoreWithSnapshots(t)
+	segment := assert.RequireValue(os.ReadFile(getSegmentPath(intact, "chain", 0)))
+	recordOffset := int(binary.BigEndian.Uint64(segment[slotOffset:]))
+	recordEnd := recordOffset + int(binary.BigEndian.Uint32(segment[slotOffset+8:]))
+	for name, zeroed := range map[string]struct{ begin, end int }{
+		"slot":             {slotOffset, slotOffset + 12},
+		"size in the slot": {slotOffset + 8, slotOffset + 12},
+		"record":           {recordOffset, recordEnd},
+		"last sector":      {max((recordEnd-1)/512*512, recordOffset), recordEnd},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory, content := copyDirectory(t, intact), slices.Clone(segment)
+			clear(content[zeroed.begin:zeroed.end])
+			assert.RequireNoError(t, os.WriteFile(getSegmentPath(directory, "chain", 0), content, 0o600))
+			store := openTestStore(t, directory)
+			assert.RequireValue(store.blocks.table.Read(lostHeight + 1))
+			if err := store.CheckFiles(t.Context()); err != nil || store.GetHeight() != lostHeight-1 {
+				t.Errorf("the check has error %v at height %d, expected none at %d", err, store.GetHeight(), lostHeight-1)
+			}
+		})
+	}
 }
 
 func TestPairsAreReadCompletelyOrNotAtAll(t *testing.T) {
