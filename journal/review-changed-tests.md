@@ -150,6 +150,11 @@ A model that did not write the [rule](credit-rule.md) judged the tests that chan
 
 | Test | Change | Reason |
 |---|---|---|
+| The 100 lookups of `TestOldDataInS3`, in "Check two latencies of the archive in virtual time and in a benchmark" | A lookup that gets `archived` or `unavailable` is repeated until it has the right receipt. `BenchmarkOldDataInS3` requires each first call to succeed, and `TestScatteredMessagesAreFetchedConcurrently` allows the store 400 ms of virtual time. | The test required a latency of 1 s from real processes, and [failed beside five busy loops](chance-failures-end-to-end.md). Both codes are the documented answers to a late message. No CI run now limits that latency through the relay and the SDK. |
+| Its public lookups during the pause, in the same commit | They wait for status 503 without a limit of 3 s. The benchmark keeps that limit, and `TestSilentSourcesCause503BeforeTheClientsTimeOut` has it in virtual time. | The party's timer is 2.5 s, so a delay of 0.5 s failed the test. |
+| Its lost object, in the same commit | If the party's own read was cancelled, the test reads another entry. The two S3 tests also start the server only once they have their slots. | A peer that answers first cancels that read, and nothing then reports the loss before the daily listing. |
+| `TestPostgresExamplePaysEachRowOnce`, in "Force the order of three tests that raced with a process" | A lock holds both workers in their first transaction, and the seeded delay before the kill starts at its release. | The test polled for a transaction, and could miss all of them. |
+| `TestServersSignAndStopWithBlockedOrClosedStandardError` and `TestDevLifecycle`, in the same commit | The first also requires each server's `/metrics` before the SIGTERM. The second probes process handles instead of PIDs. | A server that is still starting has no signal handler, and the kernel reuses PIDs. |
 | `TestGrantMatchesTheDeliveredWorkOfAClientWithoutDemand`, in "Feed the recent deliveries back into the shares of an earlier SDK" | Its observer has had as many deliveries as the other client. The assertions are unchanged. | A client with fewer deliveries now gets [a gain](fair-share-feedback.md) of up to 2, which `TestEarlierSDKGetsHalfOfAnOverloadedCluster` tests. |
 | `TestRequestLookupEndsAtAProofButNotAtADenial`, in "Require a signed absence for a bank's lookups" | Its last step gets the parties' signed absences instead of seven answers with status 404. | Taking those for an absence was [the bug](bugs/bank-trusts-unsigned-absence.md). `TestProxyCannotHideRequest` now requires an error for them. |
 | The two tests `TestCatchUpFetchesOnly…`, in "Fetch a small backlog at once after a catch-up" | The expected failure is an assertion, at the original limit. | [The bug](bugs/resend-wait-delays-fetch.md) is fixed. |

@@ -1,0 +1,1 @@
+# Failures by chance in the end-to-end tests
