@@ -29,6 +29,9 @@ type Config struct {
 	SubmitterID      string
 	// OtherSubmitterKeys lets the proxy forward the connections of further honest submitters.
 	OtherSubmitterKeys []ed25519.PrivateKey
+	// MaxClientSockets, unless 0, makes the proxy ration the clients' stripes as a replica does.
+	// Hundreds of clients with all their stripes would exhaust its file descriptors.
+	MaxClientSockets int
 	// FaultySubmitterKey lets the proxy forward the connections of a Submitter.
 	FaultySubmitterKey ed25519.PrivateKey
 	// PeerAddresses are the addresses of the real peers.

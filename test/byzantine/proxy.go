@@ -123,7 +123,12 @@ func (p *Proxy) Run(ctx context.Context) error {
 		})
 	}
 	self := p.replica.Party
+	sockets := transport.NewSocketBudget(func() int { return p.config.MaxClientSockets })
 	listen(p.config.ListenAddress, p.getIdentity(self), func(outer *transport.Conn) {
+		if p.config.MaxClientSockets > 0 && outer.GetLane() == transport.LaneClient && !sockets.AddConnection(outer) {
+			outer.Close()
+			return
+		}
 		identity := p.identities[string(outer.GetPeerKey())]
 		if identity == nil {
 			identity = p.getIdentity(self) // An operator's key carries no authority.

@@ -31,6 +31,9 @@ import (
 	"github.com/purlane/custody/test/byzantine"
 )
 
+// maxProxyClientSockets leaves room for the connections to the replica under a limit of 20,000 file descriptors.
+const maxProxyClientSockets = 8000
+
 var (
 	directory      = flag.String("dir", "cluster", "new directory of the cluster")
 	executable     = flag.String("custody", "custody", "path of the custody binary")
@@ -111,6 +114,7 @@ func configureParty(id protocol.PartyID, genesis *protocol.Membership, addresses
 		proxy := byzantine.InsertProxy(plan, *basePort+devnet.PortCount, protocol.NewPartySet(id), unusedKey)
 		// Monitors reach the replica directly, since the proxy would need two file descriptors for each.
 		replica.PublicListenAddress, proxy.PublicListenAddress = proxy.PublicListenAddress, replica.PublicListenAddress
+		proxy.MaxClientSockets = maxProxyClientSockets
 		for _, submitter := range submitters {
 			proxy.OtherSubmitterKeys = append(proxy.OtherSubmitterKeys, submitter.Key)
 		}
