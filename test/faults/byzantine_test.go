@@ -241,7 +241,12 @@ func (r *run) forgeRecoveryData() {
 	wiped := firstLeaders.Without(firstLeader)
 	r.setBehaviors(byzantine.ForgeRecoveryData)
 	logs := r.FollowLogs(r.t, wiped)
+	roundCount := 0
 	cluster.WaitUntil(r.t, "each kind of false data reaches the wiped party", func() error {
+		// The load's own envelopes fit in one range, for which the party asks only one of its six peers.
+		if roundCount++; roundCount == 2 {
+			r.signLargeBacklog()
+		}
 		r.killAndRestart(wiped, os.RemoveAll)
 		return errors.Join(
 			r.checkEvents(byzantine.SentForgedReport, byzantine.SentAlteredSync, byzantine.SentAlteredEnvelope),

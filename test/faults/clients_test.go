@@ -80,14 +80,16 @@ func (r *run) separateClientsFromLeaders() {
 	}
 	setBlackholed(true)
 	r.holdFault(0)
-	cluster.WaitUntil(r.t, "the SDK loses two connections", func() error {
-		if count := r.gatherSDKMetrics()["custody_client_ready_parties"]; count != protocol.Quorum {
-			return fmt.Errorf("it has %g ready parties", count)
-		}
-		return nil
-	})
+	cluster.WaitUntil(r.t, "the SDK loses two connections", func() error { return checkReadyParties(r.gatherSDKMetrics(), protocol.Quorum) })
 	r.requireService(0)
 	setBlackholed(false)
+}
+
+func checkReadyParties(sdkMetrics metrics, expectedCount float64) error {
+	if count := sdkMetrics["custody_client_ready_parties"]; count != expectedCount {
+		return fmt.Errorf("it has %g ready parties, expected %g", count, expectedCount)
+	}
+	return nil
 }
 
 // killGatewayDuringBroadcast kills the gateway when an envelope has reached only
@@ -156,5 +158,7 @@ func (r *run) restartGatewayBehindProxies() (proxies [protocol.PartyCount]*delay
 	cluster.RequireNoError(r.t, os.WriteFile(r.Manifest.Gateway.ConfigFile, config.MarshalTOML(&file), 0o600))
 	cluster.RequireNoError(r.t, r.Gateway.Restart())
 	r.signBatchUntilDefinitive([]client.Request{cluster.NewRequest(0), cluster.NewRequest(1)})
+	// A receipt needs only five connections, and the next envelope must reach the selected parties.
+	cluster.WaitUntil(r.t, "the gateway reaches all parties", func() error { return checkReadyParties(r.fetchMetrics(r.Gateway), protocol.PartyCount) })
 	return proxies
 }

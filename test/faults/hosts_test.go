@@ -29,10 +29,7 @@ var slowHostScenarios = []scenario{
 	newSlowDisksScenario(200 * time.Millisecond),
 	newSlowDisksScenario(400 * time.Millisecond),
 	{name: "slow-disk-of-five", hasHostFaults: true, inject: (*run).slowOneOfFiveDisks},
-	{name: "stalled-leader-disks", hasHostFaults: true, inject: func(r *run) {
-		parties := r.fetchLeaderPair()
-		r.slowDisks(parties, r.profile.faultDuration, func() { r.holdFault(parties) })
-	}},
+	{name: "stalled-leader-disks", hasHostFaults: true, inject: (*run).stallLeaderDisks},
 	{name: "starved-hosts", hasHostFaults: true, inject: (*run).starveHosts},
 }
 
@@ -48,12 +45,16 @@ var clockScenarios = []scenario{
 	}},
 }
 
+func getLauncherBinary(t testing.TB) string {
+	return cluster.GetProgram(t, "./test/hostfaults/launcher")
+}
+
 // insertHost runs the replica of plan through the launcher.
 func (r *run) insertHost(plan *devnet.PartyPlan) {
 	var err error
 	r.hosts[plan.ID], err = hostfaults.Open(filepath.Join(plan.Directory, "host-faults"))
 	cluster.RequireNoError(r.t, err)
-	plan.ReplicaCommand = r.hosts[plan.ID].WrapCommand(cluster.GetProgram(r.t, "./test/hostfaults/launcher"), plan.ReplicaCommand)
+	plan.ReplicaCommand = r.hosts[plan.ID].WrapCommand(getLauncherBinary(r.t), plan.ReplicaCommand)
 }
 
 func newSlowDisksScenario(delay time.Duration) scenario {
@@ -76,6 +77,22 @@ func (r *run) slowDisks(parties protocol.PartySet, delay time.Duration, hold fun
 		}()
 	}
 	hold()
+}
+
+// stallLeaderDisks requires that the leader and its successor are replaced. A leader proposes ahead of
+// its disk until its queues are full, which a finite delay causes only at a high block rate. So the
+// disks stall completely after faultDuration.
+func (r *run) stallLeaderDisks() {
+	parties := r.fetchLeaderPair()
+	r.slowDisks(parties, r.profile.faultDuration, func() {
+		r.holdFaultFor(parties, r.profile.faultDuration)
+		for _, id := range parties.ListMembers() {
+			r.hosts[id].SetDiskStalled(true)
+			defer r.hosts[id].SetDiskStalled(false)
+		}
+		r.waitForReplacement(parties)
+		r.requireService(parties)
+	})
 }
 
 // holdSlowQuorum is holdFault, and requires a stable leader.

@@ -204,6 +204,13 @@ func (r *run) runScenario(t testing.TB, scenario scenario, result *result) {
 }
 
 func (r *run) startCluster() {
+	// A build in EditParty would count towards the timeout of the cluster's start.
+	if r.scenario.faultyParties != 0 {
+		getProxyBinary(r.t)
+	}
+	if r.scenario.hasHostFaults {
+		getLauncherBinary(r.t)
+	}
 	nextPort := cluster.ReservePorts(r.t)
 	r.t.Cleanup(r.tap.Close)
 	r.t.Cleanup(func() {

@@ -17,8 +17,12 @@ import (
 // of the absent parties leads.
 func (r *run) holdFault(absent protocol.PartySet) uint64 {
 	index := r.holdFaultFor(absent, r.profile.faultDuration)
-	cluster.WaitUntil(r.t, "the absent parties are replaced", func() error { return r.checkReplaced(absent) })
+	r.waitForReplacement(absent)
 	return index
+}
+
+func (r *run) waitForReplacement(absent protocol.PartySet) {
+	cluster.WaitUntil(r.t, "the absent parties are replaced", func() error { return r.checkReplaced(absent) })
 }
 
 // holdFaultFor returns after duration, but not before requests that were sent

@@ -22,7 +22,10 @@ const PathVariable = "CUSTODY_HOST_FAULTS"
 // parameters is the content of the file. The source in clock.go reads its first field.
 type parameters struct {
 	clockOffset, fsyncDelay, delayedFsyncCount atomic.Int64
+	isDiskStalled                              atomic.Bool
 }
+
+const stallPollInterval = 10 * time.Millisecond
 
 // Host is the disk and the clock of one party. It is safe for concurrent use.
 type Host struct {
@@ -54,13 +57,19 @@ func (h *Host) SetClockOffset(offset time.Duration) { h.parameters.clockOffset.S
 // SetFsyncDelay delays each later fsync and fdatasync, independently of the others.
 func (h *Host) SetFsyncDelay(delay time.Duration) { h.parameters.fsyncDelay.Store(int64(delay)) }
 
+// SetDiskStalled blocks every fsync and fdatasync after its delay, for as long as isStalled is true.
+func (h *Host) SetDiskStalled(isStalled bool) { h.parameters.isDiskStalled.Store(isStalled) }
+
 // GetDelayedFsyncCount returns the number of calls that have had a delay.
 func (h *Host) GetDelayedFsyncCount() int64 { return h.parameters.delayedFsyncCount.Load() }
 
-// DelayFsync waits for the present delay. The launcher calls it for each fsync.
+// DelayFsync waits for the present delay, and for the end of a stall. The launcher calls it for each fsync.
 func (h *Host) DelayFsync() {
 	if delay := h.parameters.fsyncDelay.Load(); delay > 0 {
 		h.parameters.delayedFsyncCount.Add(1)
 		time.Sleep(time.Duration(delay))
+	}
+	for h.parameters.isDiskStalled.Load() {
+		time.Sleep(stallPollInterval)
 	}
 }

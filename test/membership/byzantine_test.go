@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"path/filepath"
 	"sync"
 	"testing"
 
+	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/crypto/dkg"
 	"github.com/purlane/custody/internal/dev/devnet"
 	"github.com/purlane/custody/internal/operator/clusterstatus"
@@ -16,6 +18,7 @@ import (
 	"github.com/purlane/custody/internal/replica/ordering/consensus"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/byzantine"
 	"github.com/purlane/custody/test/cluster"
 	"github.com/purlane/custody/test/suite"
@@ -36,6 +39,19 @@ func startProxy(t *testing.T, configuration byzantine.Config) (proxy *byzantine.
 	stopProxy = func() { cancel(); running.Wait() }
 	t.Cleanup(stopProxy)
 	return proxy, stopProxy
+}
+
+// waitForFreePorts waits until a stopped proxy's ports can be used again. The child
+// of a concurrent fork holds a copy of each listener until its exec.
+func waitForFreePorts(t *testing.T, configuration byzantine.Config) {
+	addresses := []string{configuration.ListenAddress, configuration.PublicListenAddress, configuration.ControlAddress}
+	replica := assert.RequireValue(config.LoadReplica(configuration.ReplicaConfig))
+	for _, peer := range protocol.AllParties.Without(replica.Party).ListMembers() {
+		addresses = append(addresses, replica.Endpoints[peer-1].Address)
+	}
+	for _, address := range addresses {
+		cluster.WaitUntil(t, "the release of "+address, func() error { return devnet.CheckPortFree(int(netip.MustParseAddrPort(address).Port())) })
+	}
 }
 
 // waitForLeader returns the leader that an honest party reports, once it is not previous.
@@ -145,6 +161,7 @@ func TestRefreshWithByzantinePair(t *testing.T) {
 		// The first proxy may have hidden the switch from its replica. The second refuses epoch 0.
 		f.runCommand("setup", "update", "--genesis", filepath.Join(next[i].directory, "genesis.json"))
 		stopFunctions[i]()
+		waitForFreePorts(t, configuration)
 		configuration.SignerConfig = filepath.Join(next[i].signerDirectory, "signer.toml")
 		proxies[i], _ = startProxy(t, configuration)
 	}

@@ -78,9 +78,7 @@ func (f *fixture) cancelVetoedRefresh() {
 	})
 	propose := []string{"governance", "propose", "--genesis", f.genesisFile, "--policy", f.policyFile, "--out", f.allocatePath("proposal")}
 	cluster.NewCommand(f.t, append(propose, operation...)...).RequireFailure(f.t, "abandoned refresh")
-	for _, s := range slices.Concat(next[:3], next[4:]) {
-		f.requireRetired(s.signer)
-	}
+	f.requireSignersRetired(slices.Concat(next[:3], next[4:]))
 	// This signer has missed the cancellation, and exits when the next epoch begins.
 	f.abandonedSigner = next[3].signer
 	cluster.RequireNoError(f.t, f.abandonedSigner.Start())

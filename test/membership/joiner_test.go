@@ -90,8 +90,10 @@ func TestSwitchWaitsUntilJoinerHasLog(t *testing.T) {
 	})
 	f.waitForReport(other, "the joiner's acknowledgement", waitsFor(other.id))
 	cluster.RequireNoError(t, other.signer.Start())
+	previous := f.seats
 	f.waitForNextEpoch(next)
 	f.waitForSeats(protocol.AllParties)
+	f.requireSignersRetired(previous[:])
 
 	// With five parties, the log key needs the joiner.
 	f.seats[4].replica.Kill()
@@ -128,4 +130,5 @@ func TestStoreIsServedOnlyWhileKeyIsPending(t *testing.T) {
 	if ctx.Err() != nil || listSnapshots() == nil {
 		t.Fatal("the store is served to the key of a cancelled change")
 	}
+	f.requireSignersRetired(next[:6]) // The seventh has no replica to learn of the cancellation from.
 }

@@ -68,6 +68,14 @@ func (f *fixture) startLoad() (finishLoad func()) {
 
 func (f *fixture) requireRetired(signer *devnet.Process) { f.requireExit(signer, "keys are retired") }
 
+// requireSignersRetired must precede the end of a test that has just retired these signers.
+// The cleanup requires exit code 0 of every process that is still running.
+func (f *fixture) requireSignersRetired(retired []seat) {
+	for _, s := range retired {
+		f.requireRetired(s.signer)
+	}
+}
+
 func (f *fixture) requireExit(signer *devnet.Process, expectedCause string) {
 	cluster.WaitUntil(f.t, "the exit of "+signer.Name, func() error {
 		if signer.IsRunning() || !strings.Contains(signer.ReadLogTail(), expectedCause) {
@@ -88,9 +96,7 @@ func TestRefreshUnderLoad(t *testing.T) {
 		time.Sleep(*interval)
 		previous := f.seats
 		f.changeMembers(f.prepareRefresh())
-		for _, s := range previous {
-			f.requireRetired(s.signer)
-		}
+		f.requireSignersRetired(previous[:])
 	}
 	time.Sleep(*interval)
 	finishLoad()

@@ -27,9 +27,7 @@ func TestNewSignersSignWithDerivedKeys(t *testing.T) {
 	signWithLastKey()
 	previous := f.seats
 	f.changeMembers(f.prepareRefresh())
-	for _, s := range previous {
-		f.requireRetired(s.signer)
-	}
+	f.requireSignersRetired(previous[:])
 	signWithLastKey()
 
 	// Without those of parties 6 and 7, a receipt needs the restarted signer.
