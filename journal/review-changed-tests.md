@@ -161,3 +161,6 @@ A model that did not write the [rule](credit-rule.md) judged the tests that chan
 | `TestEnvelopeThatIsNotResentIsFetched` and `TestWaitForResendsOverlapsTheEndOfTheCatchUp`, in the same commit | The party misses two envelopes instead of one. The limits are unchanged. | One envelope is now fetched at once, so neither test would reach the wait that it examines. |
 | `TestSelectiveProposalsBesideSlowDisksKeepPromisedLatency`, in "Record more attacks by faulty leaders beside slow disks" | Its set-up moved into a helper. The faults, the limits and the simulated p99 are unchanged. | A new test of the same bug shares it. |
 | `TestAnotherSubmitterCountsAsOneClient`, in "Keep running totals of the clients' open load" | It fills the table with `addLoad` instead of writing its map. The loads and the assertion are unchanged. | The table now also keeps totals. |
+| `stalled-leader-disks`, in "Remove races and chance events from the fault and membership tests" | After the unchanged 3 s, the two disks stall completely until a new leader has signed a request. | The new leader was required while the fsyncs still ended, which [no rule forces](chance-failures-fault-tests.md). |
+| `forge-recovery-data`, in the same commit | Its second round adds 4 MiB of history. The first round and the required events are unchanged. | A wiped party rarely asked the faulty one for its only range. |
+| `gateway-killed`, `TestRefreshWithByzantinePair`, `TestStoreIsServedOnlyWhileKeyIsPending` and `TestSwitchWaitsUntilJoinerHasLog`, in the same commit | They also wait for seven connections, for free ports, or for the signers' retirement. No assertion changed. | Each had a race with its next step or its cleanup. |
