@@ -144,3 +144,7 @@ No fault was injected in those seven seconds, and the other gateway was normal. 
 
 The history checker found no violation in 40,039,109 receipts and the five honest parties' whole logs. I lifted the network limits for its download, after the load. The wiped party rejoined in 94 s, and a replica took at most 398 MiB.
 The monitors' passes had a p99 of 465 ms. They reported the two liars' forked checkpoints, and named no other party as forked. Two fixes of a stopping replica, 06a41fa and 3ac3e75, came after this evening began.
+
+## A compressed evening
+
+The question is whether 40 million single calls keep a worst window under 2 s, without a miss, while pairs of parties fail about every 40 s. [One machine](bugs/evening-single-calls.md) cannot hold that load for so long, and a power loss needs a machine of its own.
