@@ -48,3 +48,31 @@ The first 131 s show two more problems:
 
 - With 400 clients the p50 is about 600 ms. Four clients had [about 200 ms](four-cores.md) at the same rate, on half the cores.
 - The leader changed 22 times, although none had failed. The leader timeouts were 100 to 410 ms.
+
+### 3. Ten minutes with all faults
+
+This and the later attempts verified every receipt a second time (`--verify-all`), and used TLS to the gateways. The load generator had one change: it also reported the p99 of every window.
+From second 30, party 4 changed its lies every 20 s, among nine sets of two or three behaviours. Party 1 had its data on a disk that drops unsynced writes.
+
+The build had the code of `68b6130a`. I gave the parties the seven of the 19 machines that had had the least steal time in the [previous runs](where-the-time-goes.md#changes). That helped little: two of them soon lost half of their CPU time.
+
+**The cluster refused 4,170,392 of 60 million requests, or 7%.** No answer was wrong in 55,773,685 receipts, and all seven parties ended with the same root.
+
+| From second | Event | Misses | The SDK clients' p50, ms | Steal time of the honest parties |
+|--:|---|--:|--:|---|
+| 0 | All start together. | 28,012, nearly all at the gateways | 444 to 542 | party 7 up to 44%, party 5 up to 31% |
+| 30 | Party 4 lies. | 260 | 476 | party 7 up to 56% |
+| 82 | Party 1 loses power, is started 20 s later, and has caught up after 13 s more. | 902,588 | 1,109 | party 7 30 to 53% |
+| 116 | | 1,715,185 | 1,366 | party 7 up to 62%, and from second 150 party 2 up to 48% |
+| 200 | Party 1 loses its disk, and counts again after 4 s. | 684,423 | 1,055 | parties 2 and 7 up to 53% |
+| 230 | | 809,182 | 604 | parties 2 and 7 up to 40 and 52% |
+| 450 | Two gateways restart, in 1.5 s. | 24,763, of which 5,968 found no listener | 558 | at most 29% |
+| 470 | | 5,979 | 552 | party 2 up to 38% |
+
+So most refusals came while two of the six honest parties were starved or down, and the cluster then signed 66,000 to 90,000 payouts a second. The leader changed about 80 times. The wiped party had its index after 120 s, and all blocks by the end.
+The monitors made 600,000 passes. 14 of them could not reach five parties and raised `unverified`, all on a machine that lost 57% of its CPU time.
+
+The attempt had two defects of its own.
+
+- **Party 1 had stopped leading** 18 s before it lost power, because I issued that fault too late.
+- **The proxy ran out of file descriptors** at about second 380, and then changed its lies only twice more. Unlike a replica, it gave each client all its stripes. It now rations them.

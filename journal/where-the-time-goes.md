@@ -103,6 +103,8 @@ These single runs of 30 s followed the busy run on its machines, with `5f417dd0`
 | 16 | 150,000 | 98,900 | | 16.9 and 12.4 | 43, 38, 34 |
 | 16 | 200,000 | 112,600 | | 17.6 and 12.3 | 53, 36, 30 |
 
+On the second machines, one run of 20 s offered 160,000/s from 400 clients, with a trial of later credits. Five parties had at most 3% of steal time, and the cluster answered 148,000 a second. Its servers used 34.6 cores.
+
 **The limit is the CPU time of the fifth fastest party.** Two starved hosts cost nothing but their share of the signing. A third sets the pace of every block and checkpoint. No link or disk was half full.
 
 By the [floor of 36 µs](goodput.md#what-remains) a signature, which includes the client, 56 cores could sign over 1.5 million payouts a second. The links would then be the limit, at about 540,000 for the measured 230 bytes a payout into a party.
