@@ -149,6 +149,8 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Measuring CometBFT and Tessera](peers.md)
 - [Rehearsing an evening cutoff](rehearsal.md)
 - [A file of ten million payouts](large-files.md)
+- [The release's figures, run by run](release-figures.md)
+- [Figures of earlier builds](earlier-figures.md)
 - [Rehearsing 100,000 private payouts a second](target-rehearsal.md)
 - [Where the time goes](where-the-time-goes.md)
 

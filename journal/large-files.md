@@ -34,3 +34,20 @@ We expected the 16 calls in flight to be the limit. Each of three runs signed on
 | 64 | 20.6, 20.5, 19.6 |
 
 The gain is at most a tenth, and the order confounds it. The parties let a client exceed its grant by 16,000 credits, so the command keeps 16 calls.
+
+## The whole file beside the hardware's limits
+
+One run of ten million rows at `a65254a5`, on 32 idle cores with AVX2, took **153 s** and 1,354 MiB. A script read each process's CPU time every 8 s, so the boundaries of the phases are interpolated, to about 2 s.
+
+| Phase | Seconds | Busy cores | CPU time, s | The limit for that work |
+|---|--:|--:|--:|---|
+| validation | 21 | 4 to 5 | 95 | 3 s on 32 cores, and 15 s for its slower serial stage |
+| signing | 119 | 24 | 2,920 | 91 s on 32 cores |
+| after the last receipt | 13 | 0 | about 0 | none, if it overlapped the signing |
+
+While signing, a row cost the replicas 89 µs, the signers 101, the gateway 56 and the command 47. The rate was steady at about 84,000 rows a second.
+
+In the last phase no process computed, and two to four cores waited for the disk. The command syncs its output only once, at the end. `dd` wrote and synced 4 GiB at 2.1 GB/s on that disk, which gives 11 s for 24 GB.
+So that phase is most likely this one `fdatasync`, although it was not traced. Starting the writeback during the signing should remove it, and was not built.
+
+With this CPU time for a row, the floor is 94 s. The goal of 120 s needs both that writeback, and 29 busy cores in place of 24 during the signing. Why a quarter of the cores stay idle is not known: more calls in flight gained at most a tenth, as above.

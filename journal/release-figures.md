@@ -1,0 +1,46 @@
+# The release's figures, run by run
+
+## Problem
+
+[Performance](../docs/performance.md) had collected the figures of many builds, so a reader could not tell which described the release. Its figures were therefore measured again on the final product code, and the old page [moved here](earlier-figures.md).
+The final runs had about half an hour of one machine, so most figures have one run.
+
+Every run below used a fresh virtual machine with 32 cores of an AMD EPYC (Zen 3, AVX2 without AVX-512) and the build of `GOEXPERIMENT=simd`. No run had a wrong answer or a violation of the history checker. Latencies are in ms.
+
+## Which runs can share the machine
+
+A fault scenario keeps about seven cores busy, so I guessed that three could run side by side on ten cores each. **That changed the results**, and two on 16 cores each changed them little. The table has the worst window, and the stall of the worst return.
+
+| Scenario | Alone, `5f417dd0` | Three at once, `a65254a5` | Two at once, `62477d7d` |
+|---|--:|--:|--:|
+| `none` | 275 | 244 | |
+| `kill` | 326 | 552 | |
+| `late-in-every-role` | 270 | 635, **failed** | 281 |
+| `random-pairs` | 994; 704 | 1,087; 830 | |
+| `return-15s` | 1,480; 1,450 | 1,897; 1,792 | 1,586; 1,563 |
+| `restart-1s` | 927; 880 | 1,065; 1,063 | 946; 912 |
+| `restart-15s` | 1,618; 1,552 | 2,138; 2,070 | 1,651; 1,573 |
+
+The failed run had no miss. Its late leaders were replaced, so it did not measure what the scenario is for. The final runs are two at once, except the slow disks, whose latency the delay dominates. Loads that saturate their cores run alone.
+
+## Before the final code
+
+The other scenarios at `5f417dd0`, alone, had no miss: `wiped-disk` 346, `unequal-distances` 547, `one-percent-loss` 289, `pairs-15s-of-19s` 329, `slow-third-party` 364, `random-pairs-fast` 798 with a stall of 586, `disjoint-pairs` 798 with 700,
+`return-1s` 448 with 392, `return-4s` 798 with 771, and `restart-4s` 927 with 901.
+
+| Commit | Benchmark | Result |
+|---|---|---|
+| `5f417dd0` | `scripts/benchmark` | A file took 0.91 and 0.53 s. The p99 was 88 on loopback, 156 at 30 ms and 307 at 80 ms, with 392 µs a signature. The highest rate was 84,000/s. Offered 168,000/s, it answered 48,937/s with a p99 of 2.4 s. |
+| `5f417dd0` | 1, 120 and 400 clients | The worst windows were 156, 427 and 3,587, the last with 352 misses. The servers took 300, 886 and 1,654 µs. |
+| `5f417dd0` | upgrade, and catch-up | The worst window was 386, with no miss. A party caught up at 637,755 payouts/s. |
+| `a65254a5` | goodput on ten cores | `9c60989` answered 22,346, 25,496 and 29,210/s, and this build 49,036, 59,569 and 61,768/s. The ratio of the medians is 2.34. |
+| `a65254a5` | 12,000/s | `9c60989` took 583, 591 and 603 µs with a p99 of 136, 137 and 136. This build took 351, 374 and 361 µs with 150, 152 and 150. The ratio of the medians is 0.61. |
+| `a65254a5` | slow disks, three at once | The worst windows were 695 with 100 ms, 994 with one of five, 1,225 with 200 ms and 2,742 with 400 ms. `starved-hosts` had **4,770 misses**. |
+| `a65254a5` | [ten million rows](large-files.md#the-whole-file-beside-the-hardwares-limits) | 153 s and 1,354 MiB |
+| `62477d7d` | upgrade, on 16 cores | The worst window was 547, with no miss in 1,183,939 payouts. |
+| `62477d7d` | the approval service, on 16 cores beside the upgrade | The p99 was 283 without approval, 292 with the allowlist and 212 with the endpoint. The parties took 291, 323 and 316 µs. |
+| `62477d7d` | approvals at the parties, on 16 cores | They took 253 µs without approval, and 252, 254 and 428 µs with 48, 12 and 1 payouts an approval. |
+| `62477d7d` | a million derived keys, on 16 cores | Creating them took 16.2 s, the slowest first receipt 0.25 s, a refresh 8.6 s, a monitor's first pass 3.5 s and `reconcile` 3.6 s. |
+| `62477d7d` | ten million derived keys | The p99 was 157, the highest rate 115,341/s and a replica's memory 1,821 MiB. A restart took 1.6 s and a rejoin 8.6 s. |
+| `62477d7d` | a million payouts in pain.001, on 16 cores | `sign` took 25.5 s, and 14.3 s again. `accept` took 6.3 s, `export` 8.3 s and `return` 16.4 s. |
+| `62477d7d` | a log of 10^8 entries, at 6,000/s | The p99 was 183. A restart took 0.68 s and a rejoin 1.5 s. With five parties the p99 was then 200, and 264 beside old IDs. |
