@@ -75,7 +75,7 @@ A monitor's pass has a p99 of 390 ms while pairs pause and return.
 | four submitters that saturate one machine, and send up to 1.3 s late | 1.7–**2.8** | 40,000–45,000 |
 
 A quiet submitter beside those four has a p99 of 0.7 s. These overloads were measured before the parties granted [credits](../docs/reference/sdk.md#stalls-and-overload).
-With credits, four clients offered 24,000/s to a cluster whose fourteen servers shared one core. Accepted calls had a p99 of 1.4 to 1.8 s with AVX-512, and up to **2.4** s with scalar arithmetic. With AVX2 it [can also exceed 2 s](../docs/known-issues.md#overload-of-a-very-small-cluster). Each client got about a quarter of the receipts.
+With credits, four clients offered 24,000/s to a cluster whose fourteen servers shared one core. Accepted calls had a p99 of 1.4 to 1.8 s with AVX-512, and up to **2.4** s with scalar arithmetic. With AVX2 it [can also exceed 2 s](bugs/overload-of-one-core.md). Each client got about a quarter of the receipts.
 
 ## The fast network
 

@@ -39,6 +39,7 @@ These are the earlier gateway's shares in both overloads of the test, on six cor
 | the same | 9 | 2 or 3 | 0.46 to 0.52 |
 | the same with AVX2 only | 6 | 2 | 0.47 to 0.54 |
 | the same on a saturated disk | 4 | 2 | 0.44 to 0.53 |
+| the same after the [faster start of many clients](bugs/gateway-starts-with-many-clients.md) and the [bound for starved parties](bugs/overload-of-one-core.md); six with AVX2 only | 20 | 1 to 3 | 0.46 to 0.54 |
 
 A tenth run of the second variant failed before its load, because the release's cluster did not start on that disk.
 

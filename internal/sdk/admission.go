@@ -2,6 +2,7 @@ package sdk
 
 import (
 	"container/list"
+	"math"
 	"slices"
 	"time"
 
@@ -22,6 +23,9 @@ const (
 	overloadDuration = 1200 * time.Millisecond
 	maxOverloadWait  = 100 * time.Millisecond
 	overloadMemory   = 5 * time.Second
+	// The demand is excessive if the writes that arrive without spare capacity in about arrivalDecayTime exceed excessiveFactor grants.
+	excessiveFactor  = 4
+	arrivalDecayTime = time.Second
 )
 
 // maxWaitingLoad bounds the memory of the waiters of one class.
@@ -105,6 +109,8 @@ type admission struct {
 	// hasMessageBacklog is whether the messages of admitted lookups wait for the links. No read is admitted then.
 	hasMessageBacklog bool
 
+	// arrivalCost is the decaying sum of the costs of the small writes that had to wait for capacity.
+	arrivalCost float64
 	// answeredAt is the time of the latest answer, and decidedAt that of the latest call of decideCalls.
 	answeredAt, decidedAt time.Time
 	queues                [classCount]waitQueue
@@ -176,6 +182,11 @@ func (a *admission) isBacklogged(now time.Time) bool {
 	})
 }
 
+// isExcessive returns the field of credit.Demand.
+func (a *admission) isExcessive() bool {
+	return a.grant.Limit > 0 && a.arrivalCost > excessiveFactor*a.grant.Limit
+}
+
 func (a *admission) admitCall(admitted *call) {
 	queue := &a.queues[admitted.getClass()]
 	queue.inFlight = queue.inFlight.addLoad(admitted.load)
@@ -201,6 +212,9 @@ func (a *admission) enqueueCall(now time.Time, arrived *call) {
 	queue.load = queue.load.addLoad(arrived.load)
 	if a.lacksCapacity(now, class) {
 		queue.excess += arrived.load.getCost()
+		if class == classWrite {
+			a.arrivalCost += arrived.load.getCost()
+		}
 	}
 	if class == classLargeWrite {
 		queue.largeCalls = append(queue.largeCalls, arrived)
@@ -264,6 +278,7 @@ func (a *admission) decideCalls(now time.Time) (decided []*call) {
 		a.admitWaiters(now, class)
 		a.refuseWaiters(now, &a.queues[class])
 	}
+	a.arrivalCost *= math.Exp(-now.Sub(a.decidedAt).Seconds() / arrivalDecayTime.Seconds())
 	decided, a.decided, a.decidedAt = a.decided, nil, now
 	return decided
 }

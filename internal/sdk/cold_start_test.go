@@ -78,7 +78,20 @@ func TestGatewayStartsWithManyClientsNearCapacityWithoutRefusal(t *testing.T) {
 	m.setWriteRate(clientRate)
 	m.addClient("submitter-0").rates[classWrite] = gatewayRate
 	m.runLoad(5*time.Second, capacity)
-	expectRefusal(t, m, suite.KnownBug{Name: "gateway-starts-with-many-clients"})
+	requireNoRefusal(t, m, 2*time.Second-1)
+}
+
+// The rates and delays are those of a run on separate machines, in which the gateways refused about 10,000 calls.
+func TestGatewaysStartWithManyClientsOnSlowPartiesWithoutRefusal(t *testing.T) {
+	const clientRate, gatewayRate, gatewayCount, capacity = 60_000, 2500, 4, 125_000
+	m := newManyClientModel(capacity)
+	m.baseLatency, m.signingDelay = 300*time.Millisecond, 170*time.Millisecond
+	m.setWriteRate(clientRate)
+	for range gatewayCount {
+		m.addClient("gateways").rates[classWrite] = gatewayRate
+	}
+	m.runLoad(8*time.Second, capacity)
+	requireNoRefusal(t, m, 2200*time.Millisecond)
 }
 
 // expectRefusal takes the results of the writes, and expects a refusal for as long as bug is open.

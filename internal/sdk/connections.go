@@ -108,7 +108,10 @@ func (c *connections) sendPings(now time.Time) {
 		isEarly := c.wasResponsive.Count() < protocol.Quorum && party.roundTrip > 0 && c.getSilence(now, i) < health.RetryInterval
 		if party.conn != nil && party.pingSentAt.IsZero() && !isEarly {
 			party.pingSentAt = now
-			demand := credit.Demand{Cost: float64(c.dispatcher.demandedCost.Load()), RoundTrip: party.minRoundTrip, LinkDelay: party.linkDelay}
+			demand := credit.Demand{
+				Cost: float64(c.dispatcher.demandedCost.Load()), IsExcessive: c.dispatcher.isExcessive.Load(),
+				RoundTrip: party.minRoundTrip, LinkDelay: party.linkDelay,
+			}
 			party.conn.Send(&wire.ClientRequest{Body: &wire.ClientRequest_Ping{Ping: true}, Demand: demand.Encode()})
 			c.traffic[i].unreadBytes.Store(0)
 		}

@@ -84,6 +84,8 @@ type dispatcher struct {
 	inFlightRequestCount atomic.Int64
 	// demandedCost is the cost of the calls that are in flight or wait.
 	demandedCost atomic.Int64
+	// isExcessive is the field of credit.Demand.
+	isExcessive atomic.Bool
 	// cluster is never nil.
 	cluster  atomic.Pointer[clusterState]
 	releases chan release
@@ -198,6 +200,7 @@ func (d *dispatcher) admitCalls(now time.Time) {
 		}
 	}
 	d.isBacklogged.Store(d.admission.isBacklogged(now))
+	d.isExcessive.Store(d.admission.isExcessive())
 	inFlight, waiting := d.admission.getInFlight(), d.admission.getWaiting()
 	d.inFlightRequestCount.Store(int64(inFlight.requestCount))
 	d.demandedCost.Store(int64(math.Ceil(d.admission.getSpentCredits() + waiting.getCost())))

@@ -180,6 +180,7 @@ func (m *queueModel) exchangePing(client *modelClient) {
 	}
 	if !m.now.Before(client.pingAt) {
 		demand := credit.Demand{Cost: client.admission.getSpentCredits() + client.admission.getWaiting().getCost(), RoundTrip: m.roundTrip + client.roundTripError, LinkDelay: m.linkDelay}
+		demand.IsExcessive = client.admission.isExcessive()
 		client.nextGrant = client.account.ComputeGrant(m.now, demand)
 		client.pongAt, client.pingAt = m.now.Add(m.roundTrip), m.now.Add(max(m.roundTrip, busyPingInterval+client.grant.EnvelopeGap))
 	}

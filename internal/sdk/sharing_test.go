@@ -1,7 +1,6 @@
 package sdk
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -40,12 +39,9 @@ func TestOverloadOfOneCoreKeepsPromisedLatencyFromItsOnset(t *testing.T) {
 	m := newQueueModel(4)
 	m.envelopeCost, m.baseLatency, m.intakeDuration = credit.EnvelopeCost, 1300*time.Millisecond, 60*time.Millisecond
 	m.runWrites(12*time.Second, rate, capacity)
-	suite.ExpectFailure(t, suite.KnownBug{Name: "overload-of-one-core"}, func() error {
-		if p99 := m.takeResults().p99; p99 >= promisedP99 {
-			return fmt.Errorf("the accepted calls have a p99 of %v, expected under %v", p99, promisedP99)
-		}
-		return nil
-	})
+	if results := m.takeResults(); results.p99 >= promisedP99 || results.totalAnswerCount == 0 {
+		t.Errorf("%d accepted calls have a p99 of %v, expected under %v", results.totalAnswerCount, results.p99, promisedP99)
+	}
 }
 
 // A second onset would let the calls of another overloadDuration queue.

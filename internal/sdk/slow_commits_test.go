@@ -49,6 +49,16 @@ func TestReadsBesideSlowCommitsNeitherStarveNorDelayWrites(t *testing.T) {
 	}
 }
 
+// A paused host waits for processors at any load, so a smaller grant would shorten nothing.
+func TestPausedHostsCauseNoRefusalOfASmallLoad(t *testing.T) {
+	m := newQueueModel(1)
+	m.envelopeCost = credit.EnvelopeCost
+	m.runWrites(3*time.Second, 1500, 20_000)
+	m.baseLatency, m.intakeDuration = 1300*time.Millisecond, 60*time.Millisecond
+	m.runLoad(20*time.Second, 20_000)
+	requireNoRefusal(t, m, 2*time.Second-1)
+}
+
 // Retransmissions delay the pings, the commits and the signing at any load, so a smaller grant would shorten none of them.
 func TestPacketLossCausesNoRefusalOfASmallLoad(t *testing.T) {
 	m := newQueueModel(4)
@@ -57,4 +67,17 @@ func TestPacketLossCausesNoRefusalOfASmallLoad(t *testing.T) {
 	m.baseLatency, m.signingDelay, m.linkDelay = 600*time.Millisecond, 500*time.Millisecond, 150*time.Millisecond
 	m.runLoad(20*time.Second, 20_000)
 	requireNoRefusal(t, m, 2*time.Second-1)
+}
+
+// Two signers fail as a disk slows down. Their sessions are repeated, so the last fast deliveries show a queueing delay.
+func TestRepeatedSessionsAtTheOnsetOfSlowCommitsDelayNoCall(t *testing.T) {
+	m := newQueueModel(1)
+	m.runWrites(3*time.Second, 12_000, 30_000)
+	m.signingDelay = 160 * time.Millisecond
+	m.runLoad(200*time.Millisecond, 30_000)
+	m.signingDelay = 0
+	m.runLoad(modelStep, 300_000)
+	m.baseLatency = 780 * time.Millisecond
+	m.runLoad(5*time.Second, 30_000)
+	requireNoRefusal(t, m, time.Second)
 }

@@ -8,5 +8,6 @@ Status: open. Rank 2.
 
 **Cause.** A party cannot tell a near client that withholds its releases from one that waits in the queue of an overstating client. So it counts the distant client's round trip as queueing, and that is as long as the whole target delay.
 To tell them apart, it would have to measure the signers' queue itself. That was not tried.
+It would not suffice either, since a full link is a queue that only the clients report. Ignoring a saturated client without deliveries would pass the test, but a client that releases late would have the same effect.
 
 **Test.** `TestDistantClientIsNotRefusedBesideASaturatedNearOne`.

@@ -15,6 +15,6 @@ A division in two passes, first of the uncovered costs and then of the room for 
 
 **Cost.** None was found. Beside an overload by 4 to 64 connections, a client at 80% of its share had 1,772 refused calls in ten runs, against 2,557.
 
-**Limit.** A start in the same instant can [still be refused](gateway-starts-with-many-clients.md) at a lower capacity or with more delay.
+**Limit.** A start in the same instant was [still refused](gateway-starts-with-many-clients.md) at a lower capacity or with more delay, until a later fix.
 
 **Test.** `TestGatewayStartsBesideManyClientsOfItsSubmitterWithoutRefusal`.

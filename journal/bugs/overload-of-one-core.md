@@ -1,6 +1,6 @@
-# Accepted calls take over 2 s when clients overload a cluster on one core
+# Accepted calls took over 2 s when clients overloaded a cluster on one core
 
-Status: open. Rank 2.
+Status: fixed. Rank 2.
 
 **Found by** a model that repeated the overload of one core after the [change of the credit rule](../credit-rule.md).
 
@@ -31,4 +31,27 @@ On an idle machine of 32 cores with AVX2, with four such clusters side by side, 
 | Before its first delivery, a client is saturated as soon as the estimated queueing ends its slow start. | 1,602 to 1,994 | 1,787 to 2,635; five over 2 s | It passes the model. Calls still waited for up to 740 ms, and the steady peaks remained. |
 | The lasting commit time does not rise while the queueing delay exceeds `targetDelay`. | 1,494 to 1,994 | 1,509 to 2,096; one over 2 s | The median did not fall. It fails three tests of the model and one of the window. |
 
-**Test.** `TestOverloadOfOneCoreKeepsPromisedLatencyFromItsOnset`, in the queue model, has a p99 of 2.36 s. It shows only the onset: the model's commit time is constant, so it has no steady peaks. A fix must also be measured on real processes.
+**The steady peaks.** A trace of one party showed their cause, and it was not the commit time. A starved party commits and reads in bursts. One sample then put its throughput at 10,300 credits a second instead of 2,800, and the grants stayed
+too large for seconds. The gap that the wait for processors adds, up to 450 ms, also counted as base latency, and the floor alone was a second of work.
+
+These are the highest p99 of each run with AVX2, on a busy machine. The unchanged rule had 1,879 to 2,362 ms in four runs.
+
+| Variant | Runs | Highest accepted p99, ms |
+|---|--:|---|
+| a floor of 1,500 while the party waits for processors | 6 | 1,823 to 2,969 |
+| that, and BBR's bound of a sample by the time in which its work was sent | 6 | 1,684 to 2,270; it fails the model's test of an outage |
+| those two, and the processors' gap is no base latency | 6 | 1,353 to 2,181 |
+| that floor and that gap, and the rate is the mean of the samples | 6 | 1,436 to 1,602 |
+| the same without the change of the gap, but with a least duration of a sample | 6 | 1,524 to 2,247 |
+
+**A wrong fix.** The fourth variant, with a moderate wait exempt, had 1,326 to 1,879 ms in 12 runs. But a host that is paused for half of the time waits for processors too. At 2,000/s on such hosts it refused 6,339 calls in one of two runs, and the
+other had a p99 of 5.2 s. The unchanged rule refused none, at 2.8 s. The party cannot tell the two cases apart, and the client can.
+
+**Fix.** A client states that its demand is *excessive* if the calls that wait for capacity in about a second exceed four grants. Only for such a client does a party that waits for processors apply the three changes.
+The lower floor also holds in a client's first round. On the paused hosts, four runs had no refusal and a p99 of 2.5 to 2.9 s, against 2.4 to 3.6 s.
+
+On one core, 12 runs had 1,213 to 1,974 ms.
+
+**Limit.** The work that enters before a party notices any wait, 2,200 to 3,300 credits, meets cold caches and empty nonce pools. When compilers and other tests shared the cluster's core, 8 of 26 runs had 2.0 to 2.5 s, mostly from that first round.
+
+**Tests.** `TestOverloadOfOneCoreKeepsPromisedLatencyFromItsOnset` had a p99 of 2.36 s. `TestOnlyAnExcessiveDemandAtAStarvedPartyLowersTheGrant` and `TestPausedHostsCauseNoRefusalOfASmallLoad` keep the fix from other loads.

@@ -10,7 +10,7 @@ import (
 const (
 	// ownDelay is the queueing delay that each client is granted for its own throughput.
 	ownDelay = 170 * time.Millisecond
-	// saturationDelay is below ownDelay, so a client whose grant has stopped growing is saturated.
+	// saturationDelay is that of a sole client (see Window.getSaturationDelay).
 	saturationDelay = ownDelay * 4 / 5
 	// maxDeliveryGap exceeds the time between the ends of two submissions at a saturated party.
 	maxDeliveryGap = 500 * time.Millisecond
@@ -18,6 +18,8 @@ const (
 	// In slow start the clients may together send initialRate credits a second, which exceeds
 	// the promised 12,000 payouts and their envelopes, or each growthFactor times its throughput.
 	initialRate = 15_500
+	// maxDemandFraction bounds the part of initialRate that a client gets for its demand alone, which the party cannot verify.
+	maxDemandFraction = 1.0 / 8
 	// growthFactor also bounds the growth of the commit wait from one round to the next. A longer wait is a stall.
 	growthFactor = 2
 	// A wait of up to minStallTime, or commitRoundTripCount round trips, is never a stall.
@@ -87,19 +89,41 @@ func (c *Client) ComputeGrant(now time.Time, demand Demand) Grant {
 // computeLimit adds one envelope, which could otherwise take all of a small share.
 func (c *Client) computeLimit(now time.Time) float64 {
 	measuredLimit := c.computeOwnLimit(now) + c.share*c.window.computeSharedCost(now)
-	return max(measuredLimit, c.computeSlowStartLimit(now), c.share*minWindow) + EnvelopeCost
+	return max(measuredLimit, c.computeSlowStartLimit(now), c.computeFloor(now)) + EnvelopeCost
+}
+
+// computeFloor returns the client's part of the least window. A wait for processors lowers it in an
+// overload, and in the first round, which ends before the client can know whether its demand is excessive.
+func (c *Client) computeFloor(now time.Time) float64 {
+	starvedFloor := c.share * minStarvedWindow
+	isFirstRound := c.recentCost.getSum(now) < starvedFloor
+	if c.overloadsProcessors(now) || isFirstRound && c.window.isStarved(now) {
+		return starvedFloor
+	}
+	return c.share * minWindow
+}
+
+// overloadsProcessors reports whether the client's load is certain to cause the party's wait for processors. A paused
+// host waits for them too, and a smaller grant would then only cause refusals. An excessive demand has those anyway.
+func (c *Client) overloadsProcessors(now time.Time) bool {
+	return c.demand.IsExcessive && c.window.isStarved(now)
 }
 
 // computeOwnLimit returns the credits that sustain the client's throughput at a queueing delay of ownDelay.
 func (c *Client) computeOwnLimit(now time.Time) float64 {
-	return c.throughput.getRate(now) * (c.getBaseLatency() + ownDelay).Seconds()
+	return c.throughput.getRate(now) * (c.getBaseLatency(now) + ownDelay).Seconds()
 }
 
 // computeSlowStartLimit returns 0 at any sign of a queue. Otherwise it returns the credits for a rate that has not been
 // measured yet. It follows the oldest uncommitted submission, and so rises as soon as a disk slows down. In a stall it
 // stops rising, because more work would only lengthen the recovery.
 func (c *Client) computeSlowStartLimit(now time.Time) float64 {
-	if max(c.getQueueingDelay(now), c.estimateCommitQueueing(now)) > saturationDelay {
+	queueingDelay := c.getQueueingDelay(now)
+	if oldest := c.getOldestTicket(); oldest != nil && oldest.committedAt.IsZero() && oldest.getCommitWait(now) > growthFactor*c.latencies.commitWait+queueingDelay {
+		// The commit time has risen, and the queue that the last deliveries met has drained meanwhile.
+		queueingDelay = 0
+	}
+	if max(queueingDelay, c.estimateCommitQueueing(now)) > c.window.getSaturationDelay() {
 		return 0
 	}
 	stallTime := max(minStallTime, commitRoundTripCount*c.getRoundTrip(), growthFactor*c.latencies.commitWait)
@@ -108,7 +132,9 @@ func (c *Client) computeSlowStartLimit(now time.Time) float64 {
 		// Envelopes come in bursts, so the oldest one can be young.
 		commitWait = max(commitWait, c.latencies.commitTime)
 	}
-	rate := max(c.share*initialRate, growthFactor*c.throughput.getRate(now))
+	// With its part of all demands, a gateway needs no more rounds than the small clients that start with it.
+	demandFraction := min(c.getDemandedCost()/max(c.window.totalDemand, 1), maxDemandFraction)
+	rate := max(max(c.share, demandFraction)*initialRate, growthFactor*c.throughput.getRate(now))
 	// The grant must last until the next pong, which takes a second round trip.
 	return rate * (c.window.envelopeGap + commitWait + 2*c.getRoundTrip()).Seconds()
 }
@@ -120,8 +146,12 @@ func (c *Client) getRoundTrip() time.Duration {
 }
 
 // getBaseLatency returns the time for which the client's calls are in flight without any queue.
-func (c *Client) getBaseLatency() time.Duration {
-	return c.window.envelopeGap + c.getRoundTrip() + c.latencies.lastingCommitTime
+func (c *Client) getBaseLatency(now time.Time) time.Duration {
+	gap := c.window.envelopeGap
+	if c.overloadsProcessors(now) {
+		gap = c.window.getClientGap()
+	}
+	return gap + c.getRoundTrip() + c.latencies.lastingCommitTime
 }
 
 // computeCommitTime returns the part of commitWait that is no queueing delay.
@@ -166,7 +196,8 @@ func (c *Client) getOpenCommitWait(now time.Time) time.Duration {
 // isSaturated is false in a stall, in which the processors and links are idle and no submission ends.
 func (c *Client) isSaturated(now time.Time) bool {
 	isDelivering := now.Sub(c.window.deliveredAt) < maxDeliveryGap
-	return isDelivering && c.getQueueingDelay(now) > saturationDelay || c.computeCommitQueueing(now, c.getOpenCommitWait(now)) > saturationDelay
+	maxDelay := c.window.getSaturationDelay()
+	return isDelivering && c.getQueueingDelay(now) > maxDelay || c.computeCommitQueueing(now, c.getOpenCommitWait(now)) > maxDelay
 }
 
 func (c *Client) getDemandedCost() float64 { return max(c.demand.Cost, c.throughput.openCost) }

@@ -18,6 +18,7 @@
 //
 // A throughput that has not been measured yet must be assumed. So while a client meets no queue it is in slow
 // start, and is granted the credits for twice its throughput or for its part of initialRate. No window is below minWindow.
+// That floor and the other allowances for a rough measurement end for a client that overloads the processors (see Client.overloadsProcessors).
 //
 // Each pong carries a Grant, and a client follows the third-lowest (see MergeGrants). The cost of
 // a submission counts its requests, its envelope and its bytes in both directions. An envelope
@@ -116,16 +117,19 @@ type Demand struct {
 	RoundTrip time.Duration
 	// LinkDelay is the time by which both of the latest two pings exceeded RoundTrip. A pause or a loss delays only one.
 	LinkDelay time.Duration
+	// IsExcessive means that calls arrive at several times the rate that the grant allows, although the
+	// parties are saturated. Most of them will be refused with any grant.
+	IsExcessive bool
 }
 
 // Encode returns the demand as part of a ping.
 func (d Demand) Encode() *wire.Demand {
-	return &wire.Demand{CreditCount: encodeCost(d.Cost), RoundTripUs: encodeTime(d.RoundTrip), LinkDelayUs: encodeTime(d.LinkDelay)}
+	return &wire.Demand{CreditCount: encodeCost(d.Cost), RoundTripUs: encodeTime(d.RoundTrip), LinkDelayUs: encodeTime(d.LinkDelay), Excessive: d.IsExcessive}
 }
 
 // DecodeDemand returns the zero Demand for nil.
 func DecodeDemand(encoded *wire.Demand) Demand {
-	return Demand{float64(encoded.GetCreditCount()), decodeTime(encoded.GetRoundTripUs()), decodeTime(encoded.GetLinkDelayUs())}
+	return Demand{float64(encoded.GetCreditCount()), decodeTime(encoded.GetRoundTripUs()), decodeTime(encoded.GetLinkDelayUs()), encoded.GetExcessive()}
 }
 
 func encodeTime(value time.Duration) uint32 { return uint32(min(value, maxRoundTrip).Microseconds()) }

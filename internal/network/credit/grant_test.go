@@ -24,7 +24,7 @@ func TestTwoPartiesCanNeitherThrottleNorFlood(t *testing.T) {
 }
 
 func TestGrantAndDemandSurviveTheirEncoding(t *testing.T) {
-	grant, demand := Grant{1234, 56 * time.Millisecond, true}, Demand{789, 30 * time.Millisecond, 5 * time.Millisecond}
+	grant, demand := Grant{1234, 56 * time.Millisecond, true}, Demand{789, 30 * time.Millisecond, 5 * time.Millisecond, true}
 	if decoded := DecodeGrant(grant.Encode()); decoded != grant {
 		t.Errorf("got %+v, expected %+v", decoded, grant)
 	}

@@ -68,7 +68,7 @@ func (c *Client) computeGain(now time.Time, others meanLoad) float64 {
 // which the window of an earlier SDK could shrink in each round, whatever load the parties reported to it.
 func (c *Client) computeMatchedLimit(now time.Time) float64 {
 	limit, others := c.computeLimit(now), c.window.undeclaredLoad
-	if c.latencies.queueingDelay > min(max(maxGrowthLatency-c.getBaseLatency(), saturationDelay), targetDelay) {
+	if c.latencies.queueingDelay > min(max(maxGrowthLatency-c.getBaseLatency(now), saturationDelay), targetDelay) {
 		limit -= maxYieldFactor * others.openCost
 	}
 	return max(limit, matchedFraction*others.openCost*c.computeGain(now, others), EnvelopeCost)

@@ -105,9 +105,13 @@ func (t *Ticket) Close(now time.Time, isDelivered bool) {
 	t.recordLatencies(now, commitWait)
 	delivered := delivery{
 		cost:         t.cost,
-		baseLatency:  c.getBaseLatency(),
+		baseLatency:  c.getBaseLatency(now),
 		isSteady:     max(commitWait, t.previous.commitWait) <= growthFactor*min(commitWait, t.previous.commitWait),
 		isOverloaded: c.latencies.queueingDelay > targetDelay,
+	}
+	if c.overloadsProcessors(now) {
+		// Such a party commits and reads in bursts, so neither a changed commit time nor a high sample shows more capacity.
+		delivered.isSteady, delivered.isOverloaded = true, true
 	}
 	c.throughput.recordDelivery(now, t.clientStart, delivered)
 	if isCommitted {

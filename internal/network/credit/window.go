@@ -13,8 +13,10 @@ const (
 	sharedDelay = 230 * time.Millisecond
 	// Under overload the queueing delay settles at targetDelay.
 	targetDelay = ownDelay + sharedDelay
-	// minWindow is granted at any throughput, also before one is known. Seven parties that share one core need half a second for it.
+	// minWindow is granted at any throughput, also before one is known. Seven parties that share one core need a second for it.
 	minWindow = 2400
+	// minStarvedWindow replaces minWindow at a party that lacks processors (see Client.computeFloor).
+	minStarvedWindow = 1500
 	// maxCommitTime is the promised latency. A longer commit time counts as queueing delay,
 	// which bounds the window if ordering itself is the bottleneck.
 	maxCommitTime = 2 * time.Second
@@ -46,6 +48,8 @@ type Window struct {
 	// busyCount clients have a demand, and saturatedCount of those are saturated.
 	busyCount, saturatedCount int
 	envelopeGap               time.Duration
+	// totalDemand is the sum of the clients' demanded costs.
+	totalDemand float64
 	// roundTripLimit is the least round trip that a saturated client states, or else maxRoundTrip.
 	roundTripLimit time.Duration
 	// undeclaredLoad is that of the clients that state no demand, and saturatedLoad that of the saturated ones among the others.
@@ -86,11 +90,24 @@ func (w *Window) GetStatus(now time.Time) Status {
 	return status
 }
 
+// getClientGap returns the part of the envelope gap that the number of clients causes.
+func (w *Window) getClientGap() time.Duration {
+	return min(time.Duration(max(w.busyCount-1, 0))*gapPerClient, maxEnvelopeGap)
+}
+
+// getSaturationDelay returns the queueing delay above which a client is saturated. It is below the time that the
+// client's own limit covers beyond its commit and round trip, so a client whose grant has stopped growing is saturated.
+// It includes the gap, because the envelopes of many clients arrive in bursts, which queue far below the capacity.
+func (w *Window) getSaturationDelay() time.Duration { return saturationDelay + w.getClientGap()*4/5 }
+
+func (w *Window) isStarved(now time.Time) bool {
+	return w.processors.getDelay(now) > w.getSaturationDelay()
+}
+
 // computeEnvelopeGap makes envelopes larger if there are many clients, or if the processors are saturated.
 func (w *Window) computeEnvelopeGap(now time.Time) time.Duration {
-	clientGap := time.Duration(max(w.busyCount-1, 0)) * gapPerClient
 	processorGap := max(w.processors.getDelay(now)-saturationDelay, 0) / processorGapDivisor
-	return min(clientGap+processorGap, maxEnvelopeGap)
+	return min(w.getClientGap()+processorGap, maxEnvelopeGap)
 }
 
 // computeSharedCost returns the part of the measured window that is divided fairly.
@@ -134,23 +151,24 @@ type clientGroup struct {
 }
 
 func (w *Window) countClients(now time.Time) {
-	w.busyCount, w.saturatedCount = 0, 0
+	busyCount, saturatedCount, totalDemand := 0, 0, 0.0
 	roundTripLimit := maxRoundTrip
 	for _, clients := range w.submitters {
 		for _, client := range clients {
 			isBusy := client.getDemandedCost() >= 1
 			client.isCountedAsSaturated = isBusy && client.isSaturated(now)
 			if isBusy {
-				w.busyCount++
+				busyCount++
+				totalDemand += client.getDemandedCost()
 			}
 			if client.isCountedAsSaturated {
-				w.saturatedCount++
+				saturatedCount++
 				// A client that states no round trip has the value 0.
 				roundTripLimit = min(roundTripLimit, cmp.Or(client.demand.RoundTrip, maxRoundTrip))
 			}
 		}
 	}
-	w.roundTripLimit = roundTripLimit
+	w.busyCount, w.saturatedCount, w.totalDemand, w.roundTripLimit = busyCount, saturatedCount, totalDemand, roundTripLimit
 }
 
 // divideFairly returns the max-min fair shares of total. What exceeds all demands is divided

@@ -156,3 +156,15 @@ func TestOverdraftYieldsWhileItsOwnClientBecomesSaturated(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnExcessiveDemandAtAStarvedPartyLowersTheGrant(t *testing.T) {
+	for _, intake := range []time.Duration{0, 60 * time.Millisecond} {
+		client := new(Window).AddClient("backend")
+		now := runSubmissions(client, stageTimes{intake: intake, commit: 700 * time.Millisecond})
+		limit := client.ComputeGrant(now, highDemand).Limit
+		excessiveLimit := client.ComputeGrant(now, Demand{Cost: highDemand.Cost, IsExcessive: true}).Limit
+		if excessiveLimit < limit != (intake > 0) {
+			t.Errorf("an intake of %v gave %.0f credits, and %.0f for an excessive demand, expected fewer only with a wait for processors", intake, limit, excessiveLimit)
+		}
+	}
+}

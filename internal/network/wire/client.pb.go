@@ -247,7 +247,9 @@ type Demand struct {
 	// The least round trip of a ping on this connection, in microseconds.
 	RoundTripUs uint32 `protobuf:"varint,2,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
 	// The time by which both of the latest two pings exceeded that, in microseconds.
-	LinkDelayUs   uint32 `protobuf:"varint,3,opt,name=link_delay_us,json=linkDelayUs,proto3" json:"link_delay_us,omitempty"`
+	LinkDelayUs uint32 `protobuf:"varint,3,opt,name=link_delay_us,json=linkDelayUs,proto3" json:"link_delay_us,omitempty"`
+	// Whether calls arrive at several times the rate that the grant allows, although the parties are saturated.
+	Excessive     bool `protobuf:"varint,4,opt,name=excessive,proto3" json:"excessive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,6 +303,13 @@ func (x *Demand) GetLinkDelayUs() uint32 {
 		return x.LinkDelayUs
 	}
 	return 0
+}
+
+func (x *Demand) GetExcessive() bool {
+	if x != nil {
+		return x.Excessive
+	}
+	return false
 }
 
 type ClientResponse struct {
@@ -1195,11 +1204,12 @@ const file_client_proto_rawDesc = "" +
 	"pool_depth\x18\x05 \x01(\rH\x00R\tpoolDepth\x12#\n" +
 	"\x03job\x18\x06 \x01(\v2\x0f.custody.v1.JobH\x00R\x03job\x12*\n" +
 	"\x06demand\x18\a \x01(\v2\x12.custody.v1.DemandR\x06demandB\x06\n" +
-	"\x04body\"s\n" +
+	"\x04body\"\x91\x01\n" +
 	"\x06Demand\x12!\n" +
 	"\fcredit_count\x18\x01 \x01(\rR\vcreditCount\x12\"\n" +
 	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\x12\"\n" +
-	"\rlink_delay_us\x18\x03 \x01(\rR\vlinkDelayUs\"\xc7\x03\n" +
+	"\rlink_delay_us\x18\x03 \x01(\rR\vlinkDelayUs\x12\x1c\n" +
+	"\texcessive\x18\x04 \x01(\bR\texcessive\"\xc7\x03\n" +
 	"\x0eClientResponse\x12&\n" +
 	"\x04pong\x18\x01 \x01(\v2\x10.custody.v1.PongH\x00R\x04pong\x12/\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x13.custody.v1.OutcomeH\x00R\aoutcome\x12/\n" +
