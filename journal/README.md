@@ -12,6 +12,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Fewer fsyncs in series](serial-fsyncs.md)
 - [Proposals ahead of the disk, and three fsyncs in series](proposals-ahead-of-the-disk.md)
 - [Whether term changes on busy hosts cost latency](term-changes-on-busy-hosts.md)
+- [The worst window with one slow disk among five parties](one-slow-disk-of-five.md)
 - [Whether early proposals pay](early-proposals.md)
 - [Recovery from an old or empty disk](recovery.md)
 - [A restart beside a faulty voter, and the liveness mode](restart-and-liveness.md)
