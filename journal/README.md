@@ -129,6 +129,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Tail latency with two faulty parties](tail-latency.md)
 - [History checker](history-checker.md)
 - [The tests on two cores](test-duration.md)
+- [Unit tests that can fail by chance](chance-failures-unit-tests.md)
 - [Chance failures of the fault tests](chance-failures-fault-tests.md)
 - [Failures by chance in the end-to-end tests](chance-failures-end-to-end.md)
 - [Counting the mechanisms of the serving path](mechanisms.md)

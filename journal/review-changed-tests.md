@@ -165,3 +165,6 @@ A model that did not write the [rule](credit-rule.md) judged the tests that chan
 | `stalled-leader-disks`, in "Remove races and chance events from the fault and membership tests" | After the unchanged 3 s, the two disks stall completely until a new leader has signed a request. | The new leader was required while the fsyncs still ended, which [no rule forces](chance-failures-fault-tests.md). |
 | `forge-recovery-data`, in the same commit | Its second round adds 4 MiB of history. The first round and the required events are unchanged. | A wiped party rarely asked the faulty one for its only range. |
 | `gateway-killed`, `TestRefreshWithByzantinePair`, `TestStoreIsServedOnlyWhileKeyIsPending` and `TestSwitchWaitsUntilJoinerHasLog`, in the same commit | They also wait for seven connections, for free ports, or for the signers' retirement. No assertion changed. | Each had a race with its next step or its cleanup. |
+| The tests of `monitor`, `audit`, `logclient` and `reconcile` that use `logtest`, and three of `bank`, in 0449d5dd | They run on a simulated clock over in-memory connections, with the same timeouts and assertions; read it with `git show -w`. Subtests that shared a cluster are loops. Four tests with a named pipe keep the real clock, with a request timeout of 10 minutes instead of 2 s. | [A busy host made a party late.](chance-failures-unit-tests.md) |
+| `TestStalledCallsShareOneConnection` and `TestRealEndpointsAgreeOnEveryOutcome`, in 7726ee8f | They empty each `sync.Pool` before and after they run. | A pooled channel crashed a later test. |
+| The two `rapid` tests of `governance`, in f53660fd | They have a fixed seed, and the same number of cases. | One requires that a certain case is drawn. |

@@ -191,3 +191,16 @@ A full run on a host with a load average of 90 had these, both caused by speed w
 ## On an idle machine
 
 At `a98db21f`, three concurrent runs of `go test -count=1 ./...` on two cores each took **404, 408 and 410 s**, with a warm build cache and AVX2. Other cores of that machine ran benchmarks for the first two minutes. The goal is 300 s.
+
+## A third attempt
+
+**The goal is still missed.** At 526f006b, one run of `go test -count=1 ./...` on two cores took **637 s** and 1,187 CPU-seconds, with a warm build cache and a load average of 180 to 220 on the
+32-core machine. That is not comparable with the idle figure above, and no idle machine was available. The cores were 93% busy. The packages below `test/` had 676 CPU-seconds, the other packages 397, and `go` with its links the rest.
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| The [simulated clock](chance-failures-unit-tests.md), and one replay of the proposals for each served summary | `monitor`, `audit`, `logclient` and `reconcile` together on four busy cores, with coverage; single runs | 30, 16, 20 and 6 s | 22, 12, 18 and 3 s |
+| `protocoltest.DeriveKey` caches its keys | `governance`, CPU-seconds; single runs under different loads | 10.3 | 5.2 |
+
+The other profiles are flat. No function has more than 4% of six tests of `test/e2e`, or of `consensus` with its 92 CPU-seconds. The largest items that we saw and left are nonce generation in `client` (6 s), repeated ceremonies in `state` (8 s),
+and large buffers in `bank` (3 s). Five minutes need a quarter less CPU time, and we see no way to that but fewer clusters.
