@@ -73,6 +73,8 @@ About 110 s are fixed waits: an envelope's lifetime, the pause, the archiver's i
 - The repair fetches the segment in pieces of 256 KiB, one at a time, and falls to 4 MiB/s while the round trips of consensus are late.
 - `store check` reads all deleted entries and messages from the bucket, and took 97 and 110 s.
 
+The first step of the deletion then did miss its 120 s, in a full suite at a load average of 380: the upload of one segment had taken 75 s. The limit stays. CI now runs this package beside the unit tests instead of the other clusters.
+
 ## Wrong guesses
 
 - We expected commands that read the log right after a receipt to race with its publication. None failed with the late checkpoints.
