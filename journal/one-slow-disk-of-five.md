@@ -32,7 +32,7 @@ It is the onset, and not the restart or consensus. The latency rises from 140 to
 
 In each of the four slower runs whose trace I read, the party with the slow disk counted a client as saturated at the onset, and the grant stayed flat for about a second. A sign of a queue ends [slow start](credit-rule.md), and a measured grant grows only with deliveries.
 
-## An attempt that failed
+## A change that helps only in the model
 
 My guess was that the repeated sessions of the killed signers give one high sample of the queueing delay, which no delivery corrects while the commits slow down. The queue model showed that effect.
 So slow start ignored the sample once the oldest commit had waited for twice the last commit wait plus that delay. In the model, the longest call fell from 1.10 to 0.82 s.
@@ -44,4 +44,5 @@ Real processes did not confirm it. Both builds also had the changes to the credi
 | without the change | 908 to 1,119 ms in eleven, and 1,339 ms |
 | with it | 908 to 1,003 ms in ten, and **1,683 and 1,700 ms** |
 
-The grant stayed flat in those two runs as before, so the change was not kept. The other sign of a queue is the estimated wait for processors, whose mean keeps its value for about a second without new samples. I did not trace it.
+The grant stayed flat in those two runs as before, so the change has no measured gain on real processes. It is in `computeSlowStartLimit`, because it landed with those other changes before these runs ended.
+The other sign of a queue is the estimated wait for processors, whose mean keeps its value for about a second without new samples. I did not trace it.
