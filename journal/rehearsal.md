@@ -148,3 +148,38 @@ The monitors' passes had a p99 of 465 ms. They reported the two liars' forked ch
 ## A compressed evening
 
 The question is whether 40 million single calls keep a worst window under 2 s, without a miss, while pairs of parties fail about every 40 s. [One machine](bugs/evening-single-calls.md) cannot hold that load for so long, and a power loss needs a machine of its own.
+
+`e06b77db` ran for 1,002 s at 40,000 single calls a second. **It failed: four of twelve gateways refused 102,027 of 40,088,016 calls.** No answer was wrong in 39,946,004 verified receipts, and all seven parties ended with the same root.
+
+| | The reference evening | This one |
+|---|---|---|
+| load | 12,000/s for 56 minutes | 40,000/s for 17 minutes |
+| payouts | clear, on 2,000 keys | private, on a million derived keys, through `/v1/payouts` |
+| gateways with TLS, each on eight cores with its generator | 2 | 12 |
+| parties | 4 cores, 100 Mbit/s, an MTU of 1,500 | 8 cores, 1 Gbit/s, an MTU of 60,000 |
+| liars | two leaders | one party, behind its proxy throughout, which never led while it lied |
+| refresh and archiving | yes | no |
+| checks | the history checker | `custody bench` verifies each receipt, retry and conflict; 500 monitors raised no alert |
+
+A fault began every 40 s, 24 in all:
+
+| Fault | Count |
+|---|--:|
+| the leader and its successor pause for 15 s | 6 |
+| they are killed for 10 s | 6 |
+| they pause for 15 s, and another pair from 4 s after their return | 3 |
+| random pairs pause for 0.3 to 1 s, 0.12 s apart, for 25 s | 3 |
+| party 4 lies for 25 s, and the leader pauses for 15 s | 3 |
+| parties 1 and 2 lose power for 10 s; only party 1's disk dropped unsynced writes | 2 |
+| party 1 loses its disk | 1 |
+
+| Gateways | Highest steal time of any 5 s, % | Misses | Worst window, ms |
+|--:|---|--:|---|
+| 4 | 49 to 58 | 0 | 1,098; 1,213; 1,262; 1,718 |
+| 4 | 57 to 68 | 0 | **2,999; 5,031; 7,343; 9,606** |
+| 4 | 66 to 89 | **16,949 to 39,321** | |
+
+The p50 was 172 to 228 ms. Every refusal came from a gateway's own admission, while its host withheld about half of its CPU time or more, and none from the cluster. The generators on those machines sent 1% of their calls 2 to 35 s late.
+In 60% of all gateways' windows the host withheld under 30%, and the worst of those had 1,524 ms. Under 35% it was 1,994 ms, and under 40% 3,623 ms. A gateway and its generator needed 2.2 to 2.8 of the eight cores.
+
+So with CPU time to spare the windows stayed under 2 s, but twelve gateways met a starved host far more often than two had. The [bug](bugs/evening-single-calls.md) stays open.

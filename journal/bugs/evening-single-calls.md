@@ -40,4 +40,7 @@ With the generator on another core, a gateway that shared one core with the clus
 The permits for batches do cost throughput: 25,000 to 35,000 receipts in 8 s, against 37,000 to 45,000 without them. But the p99 was then 2.2 to 2.9 s. Counting batches of up to 1 s as quick gave 40,000 and 61,000 at 2.3 and 1.9 s.
 A limit of 0.75 s, and yielding before the run queue is sampled, gained nothing. I kept the permits as they are.
 
+**Fourth attempt.** A [compressed evening](../rehearsal.md#a-compressed-evening) sent 40 million single calls through twelve gateways in 17 minutes. Four of them refused 102,027 calls, each while its host withheld about half of its CPU time or more.
+No window exceeded 2 s while a gateway's host withheld under 35%.
+
 **Tests.** `TestEvening` checks the history. `TestSingleCallsUnderFaultsKeepPromisedLatency` is an expected failure that depends on timing. At its 1,000 calls a second, the bug shows only on a slow host: two cores gave 2,014 ms.
