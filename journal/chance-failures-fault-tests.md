@@ -39,7 +39,7 @@ Each figure is the worst one seen. A dash means that no run has that figure.
 
 | Test | Value | Limit | Busy | Starved | What bounds it |
 |---|---|--:|--:|--:|---|
-| all | start of a cluster, s | 120 | 19 | **over 120** | The setup's fsyncs took up to 104 s on the saturated disk. |
+| all | start of a cluster, s | 120 | 24 | **over 120** | The setup's fsyncs took up to 104 s on the saturated disk. |
 | all | stop of a cluster, s | 15 | 2.2 | 5.5 | |
 | `TestOldEntries` | first held chunk, s | 120 | 58 | – | The archiver's backoff, and seven uploads of a segment. |
 | `TestOldEntries` | a step with one batch of old retries, s | 9 for the batch | 3.7 | – | |
@@ -54,12 +54,17 @@ Each figure is the worst one seen. A dash means that no run has that figure.
 | `TestLongHistory` | repeated syncs | 10 | 0 | – | |
 | `TestRefreshWithByzantinePair` | next epoch, s | 120 | 59 | – | See below. |
 | loads of `test/membership` | worst window, s | 9, the timeout of a call | 5.0 | – | |
-| loads of `test/upgrade` that allow no miss | worst window, s | 9 | 3.3 | – | |
-| `TestChangesUnderFaults` | kills until the switch | 40, and then 120 s without | 19 | – | |
+| loads of `test/upgrade` that allow no miss | worst window, s | 9 | **over 9** | – | See below. |
+| `TestRollingUpgrade` | a party is complete, s | 120 | 49 | – | |
+| `TestChangesUnderFaults` | kills until the switch | none; they end at 40 | 40 | – | |
 
 **The refresh beside two faulty parties** takes 21 s, and 16 s more for each of these delays. A faulty party's acknowledgement becomes obsolete before it has spread, and its proxy alters it once it is a second old.
 The honest parties keep asking that party for it, one query at a time, so its next acknowledgement is old too by its turn. Both expire, and the next copy passes. So we expect at most one such delay in each of the two ceremonies.
 Only the faulty parties' own messages wait.
+
+**`TestRollingUpgrade` failed one of three runs.** 227 of 65,206 calls had no answer within 9 s, and none had a wrong one. That run had only AVX2, and shared its six cores with another upgrade test,
+the tests of `test/membership` and a run of the whole suite. It took 654 s. The same build alone on those cores took 203 s, with a worst window of 1.2 s. An earlier build beside one other loaded cluster had 3.3 s.
+We infer that the hosts lacked CPU time, and did not examine the replicas' logs. The test and the system are unchanged, so a load that allows no miss can still fail on a machine that is this slow.
 
 **The signer that got a SIGTERM** in `TestChangesUnderFaults` is unexplained. No test in these packages sends that signal by process ID: `devnet.Process` uses the handle of `os.Process`, which is a pidfd on Linux.
 So a reused ID in these tests is not the cause. It did not recur.
