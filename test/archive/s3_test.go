@@ -189,9 +189,11 @@ func (c *s3Cluster) checkReads(t testing.TB) {
 	}
 }
 
+// Requests that are stride apart share neither a block nor a chunk.
+const scatteredCount, stride = 100, 601
+
 // callConcurrently makes one call for each of 100 scattered requests, and returns the errors by request number.
 func callConcurrently(t testing.TB, name string, firstNumber uint64, call func(number uint64) error) map[uint64]error {
-	const scatteredCount, stride = 100, 601
 	errorByNumber, start := map[uint64]error{}, time.Now()
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
@@ -240,6 +242,14 @@ func (c *s3Cluster) checkScatteredCalls(t testing.TB) {
 		}
 		cluster.WaitUntil(t, fmt.Sprint("the receipt of request ", number), func() error { return lookUpRequest(number) })
 	}
+	// A repeated lookup may find its data cached. So one first lookup must succeed too, without concurrent ones.
+	var err error
+	for i := range uint64(scatteredCount) {
+		if err = lookUpRequest(800_000 + i*stride); err == nil {
+			return
+		}
+	}
+	t.Errorf("the first lookups of %d further requests have all failed, the last with error %v", scatteredCount, err)
 }
 
 // checkSlowBucket gives the bucket the latency of a provider's.
