@@ -3,9 +3,11 @@ package relay_test
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,10 +33,20 @@ type fixture struct {
 	archived    sync.Map // indexes whose message is unavailable
 	// cosigned provides the result of each WaitForHead.
 	cosigned chan *wire.Checkpoint
+	// FetchOpenings supplies no message unless hasArchive is set. fetches then gets the arguments of its first call.
+	fetches    chan archiveFetch
+	hasArchive atomic.Bool
+}
+
+type archiveFetch struct {
+	indexes  []uint64
+	deadline time.Time
+	// endedEarly is whether the context had ended for another cause than its deadline.
+	endedEarly bool
 }
 
 func startFixture(t *testing.T) *fixture {
-	f := &fixture{Log: relaytest.NewLog(t, 0), t: t, cosigned: make(chan *wire.Checkpoint)}
+	f := &fixture{Log: relaytest.NewLog(t, 0), t: t, cosigned: make(chan *wire.Checkpoint), fetches: make(chan archiveFetch, 1)}
 	config := f.NewRelayConfig()
 	config.Store, config.Checkpoints = f, f
 	f.relay = relay.New(config)
@@ -86,6 +98,18 @@ func (f *fixture) ReadOpenings(indexes []uint64) ([][]byte, error) {
 		}
 	}
 	return openings, err
+}
+
+func (f *fixture) FetchOpenings(ctx context.Context, indexes []uint64) [][]byte {
+	if !f.hasArchive.Load() {
+		return f.Log.FetchOpenings(ctx, indexes)
+	}
+	deadline, _ := ctx.Deadline()
+	select {
+	case f.fetches <- archiveFetch{indexes, deadline, errors.Is(ctx.Err(), context.Canceled)}:
+	default:
+	}
+	return assert.RequireValue(f.Log.ReadOpenings(indexes))
 }
 
 func (f *fixture) connectSigner() *transport.Conn {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -118,6 +119,39 @@ func TestSignerGetsNoPackageForAnUngrantedKey(t *testing.T) {
 		t.Fatalf("got job %v, expected both nonces and only the second item", job)
 	}
 	c.finishJob(checkpoint, 1)
+}
+
+// TestScatteredMessagesAreFetchedConcurrently limits the duration of such a fetch to 400 ms. A busy
+// machine only moves the deadline away from sentAt and receivedAt, so neither comparison depends on its speed.
+func TestFirstReadFetchesAllArchivedMessagesTogetherWithinOneSecond(t *testing.T) {
+	const messageCount, timeout = 100, time.Second
+	f := startFixture(t)
+	f.hasArchive.Store(true)
+	c, builder := f.connectSubmitter("a"), protocol.NewEnvelopeBuilderOfKind(protocol.KindLookups, "backend")
+	var checkpoint *wire.Checkpoint
+	indexes, positions, expected := make([]uint64, messageCount), make([]uint32, messageCount), make([][]byte, messageCount)
+	for i := range messageCount {
+		expected[i] = fmt.Append(nil, "message ", i)
+		checkpoint = f.AppendRecords(relaytest.NewRequest([32]byte{7}, expected[i]))
+		indexes[i], positions[i] = checkpoint.Size-1, uint32(i)
+		f.archived.Store(indexes[i], true)
+		builder.AddRequest(fmt.Sprint(i), "", nil)
+	}
+	f.openSubmission(builder.Sign(protocol.Digest{}, time.Now(), protocoltest.DeriveKey("backend"))).SetOutcome(indexes, checkpoint.Size)
+	sentAt := time.Now()
+	c.sendJob(c.newJob(wire.Job_KIND_READ, positions...))
+	f.cosigned <- checkpoint
+	result, receivedAt := c.receiveResponse().GetResult(), time.Now()
+	if !slices.EqualFunc(result.GetMessages(), expected, bytes.Equal) {
+		t.Fatalf("got result %v, expected the %d archived messages", result, messageCount)
+	}
+	fetch := <-f.fetches
+	if !slices.Equal(fetch.indexes, indexes) || fetch.endedEarly {
+		t.Errorf("the first fetch is %+v, expected all %d indexes and no cancellation", fetch, messageCount)
+	}
+	if fetch.deadline.Before(sentAt.Add(timeout)) || fetch.deadline.After(receivedAt.Add(timeout)) {
+		t.Errorf("the deadline of the fetch is %s after the job, which took %s, expected a timeout of %s", fetch.deadline.Sub(sentAt), receivedAt.Sub(sentAt), timeout)
+	}
 }
 
 func TestLookupReadsTheStoredMessageAndSignsTheSentOne(t *testing.T) {
