@@ -1,7 +1,6 @@
 package durable
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"os"
@@ -28,33 +27,6 @@ func (t *Table) ReadUnverified(number uint64, begin, end int) ([]byte, error) {
 		data := make([]byte, end-begin)
 		return data, ReadAt(file, data, offset+int64(begin))
 	})
-}
-
-// HasUnwrittenPart reports whether a record looks as a power loss leaves an unsynced one: a field of its
-// slot, or its part of a sector, has only zeros. It is false for any other damage, and after a failed read.
-func (t *Table) HasUnwrittenPart(number uint64) (hasZeros bool) {
-	const sectorSize = 512
-	_, _ = t.readFromSegment(number, func(file *os.File, number uint64) ([]byte, error) {
-		layout, slot := t.getLayout(number/t.segmentSize), make([]byte, slotSize)
-		if err := ReadAt(file, slot, layout.getSlotOffset(number)); err != nil {
-			return nil, err
-		}
-		offset, size, isValid := layout.parseSlot(slot)
-		if hasZeros = offset == 0 || size == 0; hasZeros || !isValid {
-			return nil, nil
-		}
-		data := make([]byte, size)
-		if err := ReadAt(file, data, int64(offset)); err != nil {
-			return nil, err
-		}
-		for len(data) > 0 && !hasZeros {
-			part := data[:min(sectorSize-offset%sectorSize, uint64(len(data)))]
-			hasZeros = len(bytes.TrimLeft(part, "\x00")) == 0
-			data, offset = data[len(part):], offset+uint64(len(part))
-		}
-		return nil, nil
-	})
-	return hasZeros
 }
 
 // readFromSegment calls read with the open segment of record number.

@@ -193,7 +193,8 @@ func TestCheckFilesReportsCorruptionThatOpenTolerates(t *testing.T) {
 	assert.RequireNoError(t, openTestStore(t, intact).CheckFiles(t.Context()))
 }
 
-func TestCheckFilesAcceptsUnsyncedBlockAboveALostOne(t *testing.T) {
+// All blocks of this store are synced, so each of the zeroed ranges loses confirmed data.
+func TestCheckFilesReportsZeroedBlockBelowAStoredOne(t *testing.T) {
 	const lostHeight, slotOffset = 22, 16 + 22*12
 	intact := newTestChain(24, 25).buildStoreWithSnapshots(t)
 	segment := assert.RequireValue(os.ReadFile(getSegmentPath(intact, "chain", 0)))
@@ -209,11 +210,7 @@ func TestCheckFilesAcceptsUnsyncedBlockAboveALostOne(t *testing.T) {
 			directory, content := copyDirectory(t, intact), slices.Clone(segment)
 			clear(content[zeroed.begin:zeroed.end])
 			assert.RequireNoError(t, os.WriteFile(getSegmentPath(directory, "chain", 0), content, 0o600))
-			store := openTestStore(t, directory)
-			assert.RequireValue(store.blocks.table.Read(lostHeight + 1))
-			if err := store.CheckFiles(t.Context()); err != nil || store.GetHeight() != lostHeight-1 {
-				t.Errorf("the check has error %v at height %d, expected none at %d", err, store.GetHeight(), lostHeight-1)
-			}
+			assert.CheckErrorText(t, openTestStore(t, directory).CheckFiles(t.Context()), fmt.Sprint("the chain ends before block ", lostHeight))
 		})
 	}
 }

@@ -107,28 +107,16 @@ func (s *Store) CheckFiles(ctx context.Context) error {
 	if err := errors.Join(s.discardedFiles, s.ids.CheckOpenedFiles(), s.scrubPages(math.MaxInt)); err != nil {
 		return err
 	}
-	if err := s.checkChainEnd(); err != nil {
-		return err
-	}
-	return s.checkIndexRead(s.ids.Scrub(ctx, skipThrottling))
-}
-
-// checkChainEnd accepts stored blocks above a gap only if a power loss explains the gap, since unsynced writes survive in any order.
-func (s *Store) checkChainEnd() error {
 	cursor := s.blocks.table.NewCursor()
 	defer cursor.Close()
 	next := s.GetHeight() + 1
 	for height := next; height < next+blocksPerRange; height++ {
-		if _, err := cursor.Read(height); err != nil {
-			continue
+		if _, err := cursor.Read(height); err == nil {
+			// The store does not record how far it has synced, and damage can leave the same zeros as a lost write.
+			return durable.NewCorruptError("the chain ends before block %d, although block %d is stored, because of damage or an unsynced write before a power loss", next, height)
 		}
-		if height == next || !s.blocks.table.HasUnwrittenPart(next) {
-			return durable.NewCorruptError("the chain ends before block %d, although block %d is stored", next, height)
-		}
-		s.logger.Warn("ignoring the blocks from an unfinished write onwards, as a start does; this is expected only after a power loss", "height", next)
-		break
 	}
-	return nil
+	return s.checkIndexRead(s.ids.Scrub(ctx, skipThrottling))
 }
 
 func (s *Store) scrubSnapshotsRepeatedly() {
