@@ -40,6 +40,22 @@ func TestEachLeaderFaultBesideSlowDisksKeepsPromisedLatency(t *testing.T) {
 	}
 }
 
+// On real processes the block rate is unknown, so stalled-leader-disks requires a new leader only after a complete stall.
+func TestLeadersWithFsyncsOfThreeSecondsAreReplaced(t *testing.T) {
+	t.Parallel()
+	const fsyncDelay = 3 * time.Second
+	s := startCluster(t, 30*time.Millisecond)
+	measureLatencies(t, s, time.Second)
+	slowLeaders := getLeaders(s)
+	slowDisks(slowLeaders, fsyncDelay)
+	if highest := slices.Max(measureLatencies(t, s, fsyncDelay)); highest >= promisedLatency {
+		t.Errorf("the highest latency is %s, expected under %s", highest, promisedLatency)
+	}
+	if leader := getLeaders(s)[0]; slices.Contains(slowLeaders, leader) {
+		t.Errorf("%s leads after %s, expected a party without a slow disk", leader.id, fsyncDelay)
+	}
+}
+
 // checkNonVotingLeaders lets two leaders in a row neither vote nor ask for a later term. inject
 // adds their other fault, and returns the parties that get no proposal from them.
 func checkNonVotingLeaders(t *testing.T, slowDiskCount int, fsyncDelay time.Duration, inject func(faulty []*simHost) []*simHost) error {
