@@ -44,5 +44,5 @@ Real processes did not confirm it. Both builds also had the changes to the credi
 | without the change | 908 to 1,119 ms in eleven, and 1,339 ms |
 | with it | 908 to 1,003 ms in ten, and **1,683 and 1,700 ms** |
 
-The grant stayed flat in those two runs as before, so the change has no measured gain on real processes. It is in `computeSlowStartLimit`, because it landed with those other changes before these runs ended.
+The grant stayed flat in those two runs as before, so the change has no measured gain on real processes. Commit `c44d5e7b` had it in `computeSlowStartLimit`, and a later one removed it.
 The other sign of a queue is the estimated wait for processors, whose mean keeps its value for about a second without new samples. I did not trace it.

@@ -150,7 +150,7 @@ A model that did not write the [rule](credit-rule.md) judged the tests that chan
 
 | Test | Change | Reason |
 |---|---|---|
-| `TestOverloadOfOneCoreKeepsPromisedLatencyFromItsOnset` and `TestGatewayStartsWithManyClientsNearCapacityWithoutRefusal`, in "Ramp up many clients faster, and bound an overload of the processors" | They are no expected failures any more, with the same workloads and limits. The second also limits the p99. The model's clients state the new field of the demand, as the SDK does. | [Both](bugs/overload-of-one-core.md) [bugs](bugs/gateway-starts-with-many-clients.md) are fixed. |
+| `TestOverloadOfOneCoreKeepsPromisedLatencyFromItsOnset` and `TestGatewayStartsWithManyClientsNearCapacityWithoutRefusal`, in "Ramp up many clients faster, and bound an overload of the processors" | They are no expected failures any more, with the same workloads and limits. The second also limits the p99. The model's clients state the new field of the demand, as the SDK does. | Both pass. The [second bug](bugs/gateway-starts-with-many-clients.md) is fixed, and what remains of the [first](bugs/overload-of-one-core.md) has a new expected failure. |
 | The 100 lookups of `TestOldDataInS3`, in "Check two latencies of the archive in virtual time and in a benchmark" | A lookup that gets `archived` or `unavailable` is repeated until it has the right receipt. `BenchmarkOldDataInS3` requires each first call to succeed, and `TestScatteredMessagesAreFetchedConcurrently` allows the store 400 ms of virtual time. | The test required a latency of 1 s from real processes, and [failed beside five busy loops](chance-failures-end-to-end.md). Both codes are the documented answers to a late message. No CI run now limits that latency through the relay and the SDK. |
 | Its public lookups during the pause, in the same commit | They wait for status 503 without a limit of 3 s. The benchmark keeps that limit, and `TestSilentSourcesCause503BeforeTheClientsTimeOut` has it in virtual time. | The party's timer is 2.5 s, so a delay of 0.5 s failed the test. |
 | Its lost object, in the same commit | If the party's own read was cancelled, the test reads another entry. The two S3 tests also start the server only once they have their slots. | A peer that answers first cancels that read, and nothing then reports the loss before the daily listing. |

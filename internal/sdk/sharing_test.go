@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -42,6 +43,22 @@ func TestOverloadOfOneCoreKeepsPromisedLatencyFromItsOnset(t *testing.T) {
 	if results := m.takeResults(); results.p99 >= promisedP99 || results.totalAnswerCount == 0 {
 		t.Errorf("%d accepted calls have a p99 of %v, expected under %v", results.totalAnswerCount, results.p99, promisedP99)
 	}
+}
+
+// The party measures its wait for processors only after the first envelopes have entered.
+func TestOverloadThatEntersBeforeAnyWaitKeepsPromisedLatency(t *testing.T) {
+	const rate, capacity, promisedP99 = 24_000, 2500, 2 * time.Second
+	m := newQueueModel(4)
+	m.envelopeCost, m.baseLatency = credit.EnvelopeCost, 1300*time.Millisecond
+	m.runWrites(150*time.Millisecond, rate, capacity)
+	m.intakeDuration = 60 * time.Millisecond
+	m.runLoad(12*time.Second, capacity)
+	suite.ExpectFailure(t, suite.KnownBug{Name: "overload-of-one-core"}, func() error {
+		if p99 := m.takeResults().p99; p99 >= promisedP99 {
+			return fmt.Errorf("the accepted calls have a p99 of %v, expected under %v", p99, promisedP99)
+		}
+		return nil
+	})
 }
 
 // A second onset would let the calls of another overloadDuration queue.

@@ -68,16 +68,3 @@ func TestPacketLossCausesNoRefusalOfASmallLoad(t *testing.T) {
 	m.runLoad(20*time.Second, 20_000)
 	requireNoRefusal(t, m, 2*time.Second-1)
 }
-
-// Two signers fail as a disk slows down. Their sessions are repeated, so the last fast deliveries show a queueing delay.
-func TestRepeatedSessionsAtTheOnsetOfSlowCommitsDelayNoCall(t *testing.T) {
-	m := newQueueModel(1)
-	m.runWrites(3*time.Second, 12_000, 30_000)
-	m.signingDelay = 160 * time.Millisecond
-	m.runLoad(200*time.Millisecond, 30_000)
-	m.signingDelay = 0
-	m.runLoad(modelStep, 300_000)
-	m.baseLatency = 780 * time.Millisecond
-	m.runLoad(5*time.Second, 30_000)
-	requireNoRefusal(t, m, time.Second)
-}

@@ -1,6 +1,6 @@
-# Accepted calls took over 2 s when clients overloaded a cluster on one core
+# Accepted calls take over 2 s when clients overload a cluster on one core
 
-Status: fixed. Rank 2.
+Status: open. Rank 2.
 
 **Found by** a model that repeated the overload of one core after the [change of the credit rule](../credit-rule.md).
 
@@ -47,11 +47,20 @@ These are the highest p99 of each run with AVX2, on a busy machine. The unchange
 **A wrong fix.** The fourth variant, with a moderate wait exempt, had 1,326 to 1,879 ms in 12 runs. But a host that is paused for half of the time waits for processors too. At 2,000/s on such hosts it refused 6,339 calls in one of two runs, and the
 other had a p99 of 5.2 s. The unchanged rule refused none, at 2.8 s. The party cannot tell the two cases apart, and the client can.
 
-**Fix.** A client states that its demand is *excessive* if the calls that wait for capacity in about a second exceed four grants. Only for such a client does a party that waits for processors apply the three changes.
+**A partial fix.** A client states that its demand is *excessive* if the calls that wait for capacity in about a second exceed four grants. Only for such a client does a party that waits for processors apply the three changes.
 The lower floor also holds in a client's first round. On the paused hosts, four runs had no refusal and a p99 of 2.5 to 2.9 s, against 2.4 to 3.6 s.
 
-On one core, 12 runs had 1,213 to 1,974 ms.
+On the busy machine, the first 12 runs had 1,213 to 1,974 ms, and I took the bug for fixed. Two alternating series on an idle machine with AVX2, with six clusters side by side, showed that it is only rarer.
 
-**Limit.** The work that enters before a party notices any wait, 2,200 to 3,300 credits, meets cold caches and empty nonce pools. When compilers and other tests shared the cluster's core, 8 of 26 runs had 2.0 to 2.5 s, mostly from that first round.
+| Series | Variant | Highest accepted p99 of 24 runs, ms | Runs over 2 s |
+|---|---|---|--:|
+| first | before the fix | 1,571 to 2,635 | 7 |
+| first | the fix, in `c44d5e7b` | 1,353 to 2,034 | 1 |
+| second | the fix, without that commit's [change of slow start](../one-slow-disk-of-five.md) | 1,450 to 2,609 | 4 |
+| second | that, and a starved party is saturated once a client's first round demands three floors | 1,213 to 2,225 | 1, and the others at most 1,787 |
 
-**Tests.** `TestOverloadOfOneCoreKeepsPromisedLatencyFromItsOnset` had a p99 of 2.36 s. `TestOnlyAnExcessiveDemandAtAStarvedPartyLowersTheGrant` and `TestPausedHostsCauseNoRefusalOfASmallLoad` keep the fix from other loads.
+The last variant passes the model and is the most promising. It was not adopted, because it also acts on the cold start of a large cluster, where it was not measured.
+
+**What remains.** The work that enters before a party notices any wait, 2,200 to 3,300 credits, meets cold caches and empty nonce pools. When compilers and other tests shared the cluster's core, 8 of 26 runs had 2.0 to 2.5 s, mostly from that first round. Beside a whole test suite, five of seven runs exceeded 2 s, and all seven of the earlier rule.
+
+**Tests.** `TestOverloadThatEntersBeforeAnyWaitKeepsPromisedLatency` shows the first round in the model. `TestOverloadOfOneCoreKeepsPromisedLatencyFromItsOnset`, whose party waits from the start, had a p99 of 2.36 s and now passes. `TestOnlyAnExcessiveDemandAtAStarvedPartyLowersTheGrant` and `TestPausedHostsCauseNoRefusalOfASmallLoad` keep the fix from other loads.

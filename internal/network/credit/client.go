@@ -118,12 +118,7 @@ func (c *Client) computeOwnLimit(now time.Time) float64 {
 // measured yet. It follows the oldest uncommitted submission, and so rises as soon as a disk slows down. In a stall it
 // stops rising, because more work would only lengthen the recovery.
 func (c *Client) computeSlowStartLimit(now time.Time) float64 {
-	queueingDelay := c.getQueueingDelay(now)
-	if oldest := c.getOldestTicket(); oldest != nil && oldest.committedAt.IsZero() && oldest.getCommitWait(now) > growthFactor*c.latencies.commitWait+queueingDelay {
-		// The commit time has risen, and the queue that the last deliveries met has drained meanwhile.
-		queueingDelay = 0
-	}
-	if max(queueingDelay, c.estimateCommitQueueing(now)) > c.window.getSaturationDelay() {
+	if max(c.getQueueingDelay(now), c.estimateCommitQueueing(now)) > c.window.getSaturationDelay() {
 		return 0
 	}
 	stallTime := max(minStallTime, commitRoundTripCount*c.getRoundTrip(), growthFactor*c.latencies.commitWait)
