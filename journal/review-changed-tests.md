@@ -146,25 +146,49 @@ A model that did not write the [rule](credit-rule.md) judged the tests that chan
 | `TestClientsThatStartTogetherShareOneWindow` expects 2,400 credits instead of 2,048. | As strict. It tests the division of that constant. |
 | The model's clients have different gaps. | It follows the product, and the fractions are fixed. But the model sets them itself, so it would not notice if the dispatcher stopped drawing one. |
 
-## Not yet reviewed
+## Chance failures, the bank's absences and the faster ramp
 
-| Test | Change | Reason |
-|---|---|---|
-| `TestOverloadOfOneCoreKeepsPromisedLatencyFromItsOnset` and `TestGatewayStartsWithManyClientsNearCapacityWithoutRefusal`, in "Ramp up many clients faster, and bound an overload of the processors" | They are no expected failures any more, with the same workloads and limits. The second also limits the p99. The model's clients state the new field of the demand, as the SDK does. | Both pass. The [second bug](bugs/gateway-starts-with-many-clients.md) is fixed, and what remains of the [first](bugs/overload-of-one-core.md) has a new expected failure. |
-| The 100 lookups of `TestOldDataInS3`, in "Check two latencies of the archive in virtual time and in a benchmark" | A lookup that gets `archived` or `unavailable` is repeated until it has the right receipt. `BenchmarkOldDataInS3` requires each first call to succeed, and `TestScatteredMessagesAreFetchedConcurrently` allows the store 400 ms of virtual time. | The test required a latency of 1 s from real processes, and [failed beside five busy loops](chance-failures-end-to-end.md). Both codes are the documented answers to a late message. No CI run now limits that latency through the relay and the SDK. |
-| Its public lookups during the pause, in the same commit | They wait for status 503 without a limit of 3 s. The benchmark keeps that limit, and `TestSilentSourcesCause503BeforeTheClientsTimeOut` has it in virtual time. | The party's timer is 2.5 s, so a delay of 0.5 s failed the test. |
-| Its lost object, in the same commit | If the party's own read was cancelled, the test reads another entry. The two S3 tests also start the server only once they have their slots. | A peer that answers first cancels that read, and nothing then reports the loss before the daily listing. |
-| `TestPostgresExamplePaysEachRowOnce`, in "Force the order of three tests that raced with a process" | A lock holds both workers in their first transaction, and the seeded delay before the kill starts at its release. | The test polled for a transaction, and could miss all of them. |
-| `TestServersSignAndStopWithBlockedOrClosedStandardError` and `TestDevLifecycle`, in the same commit | The first also requires each server's `/metrics` before the SIGTERM. The second probes process handles instead of PIDs. | A server that is still starting has no signal handler, and the kernel reuses PIDs. |
-| `TestGrantMatchesTheDeliveredWorkOfAClientWithoutDemand`, in "Feed the recent deliveries back into the shares of an earlier SDK" | Its observer has had as many deliveries as the other client. The assertions are unchanged. | A client with fewer deliveries now gets [a gain](fair-share-feedback.md) of up to 2, which `TestEarlierSDKGetsHalfOfAnOverloadedCluster` tests. |
-| `TestRequestLookupEndsAtAProofButNotAtADenial`, in "Require a signed absence for a bank's lookups" | Its last step gets the parties' signed absences instead of seven answers with status 404. | Taking those for an absence was [the bug](bugs/bank-trusts-unsigned-absence.md). `TestProxyCannotHideRequest` now requires an error for them. |
-| The two tests `TestCatchUpFetchesOnly…`, in "Fetch a small backlog at once after a catch-up" | The expected failure is an assertion, at the original limit. | [The bug](bugs/resend-wait-delays-fetch.md) is fixed. |
-| `TestEnvelopeThatIsNotResentIsFetched` and `TestWaitForResendsOverlapsTheEndOfTheCatchUp`, in the same commit | The party misses two envelopes instead of one. The limits are unchanged. | One envelope is now fetched at once, so neither test would reach the wait that it examines. |
-| `TestSelectiveProposalsBesideSlowDisksKeepPromisedLatency`, in "Record more attacks by faulty leaders beside slow disks" | Its set-up moved into a helper. The faults, the limits and the simulated p99 are unchanged. | A new test of the same bug shares it. |
-| `TestAnotherSubmitterCountsAsOneClient`, in "Keep running totals of the clients' open load" | It fills the table with `addLoad` instead of writing its map. The loads and the assertion are unchanged. | The table now also keeps totals. |
-| `stalled-leader-disks`, in "Remove races and chance events from the fault and membership tests" | After the unchanged 3 s, the two disks stall completely until a new leader has signed a request. | The new leader was required while the fsyncs still ended, which [no rule forces](chance-failures-fault-tests.md). |
-| `forge-recovery-data`, in the same commit | Its second round adds 4 MiB of history. The first round and the required events are unchanged. | A wiped party rarely asked the faulty one for its only range. |
-| `gateway-killed`, `TestRefreshWithByzantinePair`, `TestStoreIsServedOnlyWhileKeyIsPending` and `TestSwitchWaitsUntilJoinerHasLog`, in the same commit | They also wait for seven connections, for free ports, or for the signers' retirement. No assertion changed. | Each had a race with its next step or its cleanup. |
-| The tests of `monitor`, `audit`, `logclient` and `reconcile` that use `logtest`, and three of `bank`, in 0449d5dd | They run on a simulated clock over in-memory connections, with the same timeouts and assertions; read it with `git show -w`. Subtests that shared a cluster are loops. Four tests with a named pipe keep the real clock, with a request timeout of 10 minutes instead of 2 s. | [A busy host made a party late.](chance-failures-unit-tests.md) |
-| `TestStalledCallsShareOneConnection` and `TestRealEndpointsAgreeOnEveryOutcome`, in 7726ee8f | They empty each `sync.Pool` before and after they run. | A pooled channel crashed a later test. |
-| The two `rapid` tests of `governance`, in f53660fd | They have a fixed seed, and the same number of cases. | One requires that a certain case is drawn. |
+A model that wrote none of these changes judged every test that changed after 5f417dd0. It wrote the revert and the added checks in the first table, which no second model has judged.
+
+### What had become weaker
+
+| Change | Was the earlier test wrong? | What the new one missed | Result |
+|---|---|---|---|
+| `store check` accepted a gap that has only zeros (a0f6d945). | No. | A zeroed sector of a synced block lost confirmed blocks with exit code 0. | [Reverted.](bugs/store-check-unsynced-tail.md) The test has the same four cases, and requires the failure. |
+| The 100 lookups of `TestOldDataInS3` are repeated after `archived` or `unavailable` (58f8a3cb). | Yes. It required 1 s from real processes, and [failed beside five busy loops](chance-failures-end-to-end.md). | A product passed in which every first lookup beside the slow bucket failed. No test called the relay's fetch with an archive. | The test also requires one first lookup to succeed, among up to 100 sequential ones of unread entries. `TestFirstReadFetchesAllArchivedMessagesTogetherWithinOneSecond` checks the relay's timeout and its single fetch. |
+| `stalled-leader-disks` requires the new leader only after a complete stall (ea584b0d). | Yes. On real processes, [the block rate decides](chance-failures-fault-tests.md) whether a finite delay ends the term. | A leader with fsyncs of 3 s could keep its term, and the service had to survive that for only one fault duration. | `TestLeadersWithFsyncsOfThreeSecondsAreReplaced` requires the new leader and the promised latency in the simulation. |
+
+The relay's test failed with a timeout of 250 ms, with one message in each fetch, and without the fetch. The simulation's test failed when the slowest peer's disk set the leader timeout.
+No defect was planted for the added lookup. `TestOldDataInS3` passed its one run with it, in 421 s on five busy cores, and reading it showed no new race.
+
+**These remain weaker.**
+
+- Only `BenchmarkOldDataInS3` requires that 100 *concurrent* first lookups succeed on real processes. CI would miss a loss of throughput in the SDK, the S3 client or the CPU time of a fetch. Such a lookup gets `archived` or `unavailable`, and no wrong receipt.
+- A public lookup's limit of 3 s is checked in virtual time with a test route, and on real processes only by that benchmark.
+- The replacement of a leader with a finite fsync delay is no longer required on real processes.
+- The two `rapid` tests of `governance` check the same cases in each run (f53660fd). One run is as strict, but repeated runs find nothing new without `-rapid.seed=0`.
+
+### What is as strict
+
+| Change | Verdict |
+|---|---|
+| The tests of `monitor`, `audit`, `logclient` and `reconcile`, and three of `bank`, run on a simulated clock (0449d5dd). | As strict. No assertion or fault changed, and no subtest that became a loop has a `return` or a `defer`. The longer timeout of the four tests with a named pipe is no limit that they assert. Of the 2,150 blocks that the four packages' tests covered, only the failed read of a response's body is no longer reached. |
+| The lost object of `TestOldDataInS3` is read until a read has failed. | As strict. The repair and the completeness are still required. |
+| A lock holds both workers of `TestPostgresExamplePaysEachRowOnce` before each kill (000feff7). | Stricter. Both are in a transaction when the same seeded delay starts. |
+| The test of a blocked standard error waits for each `/metrics`, and `TestDevLifecycle` uses process handles. | As strict. The first sent a SIGTERM before a server had its handler only by chance. |
+| `forge-recovery-data` adds 4 MiB in its second round. | As strict. The first round and the required events are unchanged. |
+| `gateway-killed` and three membership tests wait for connections, ports or retired signers. | As strict. Two of them now also require the retirement. |
+| `TestRequestLookupEndsAtAProofButNotAtADenial` gets signed absences (5da077f1). | Stricter. Its last step required [the bug](bugs/bank-trusts-unsigned-absence.md), and `TestProxyCannotHideRequest` now requires an error for those answers. |
+| The two tests `TestCatchUpFetchesOnly…` assert their original limit, and two tests of the resend wait miss two envelopes (a65254a5). | Stricter, and as strict. A single envelope would no longer reach the wait, and a new test covers both sides of the threshold. |
+| The observer in `TestGrantMatchesTheDeliveredWorkOfAClientWithoutDemand` has had as many deliveries (64062053). | As strict for a gain of 1. The gain has its own tests. |
+| The expected failures of a starting gateway and of an overloaded core in the SDK's model are assertions (c44d5e7b). | Stricter, with the same workloads. The model's clients state an excessive demand with the product's function. |
+| `TestRepeatedSessionsAtTheOnsetOfSlowCommitsDelayNoCall` is gone (6f62d232). | It came with a rule in c44d5e7b, and went with that rule. The overload of one core has a further test, as an expected failure. |
+| `TestSelectiveProposalsBesideSlowDisksKeepPromisedLatency` shares a helper, `TestAnotherSubmitterCountsAsOneClient` calls `addLoad`, two tests empty each `sync.Pool`, and the test keys are cached. | As strict. Only their set-up changed. |
+| The fault tests look for `the vote log is damaged`, and the operator's guide ignores the failed `kill` of a retired signer. | As strict. The first follows the product's message. |
+
+### The product's changes
+
+Reading the collector's waiters, the count of unused nonces, the load totals, the signed absence, the small backlog, the archive's reports and the credit rules showed no race, lost wake-up or wrong answer.
+The packages `checkpoint`, `nonce`, `clientapi`, `credit`, `logclient`, `mempool`, `storage`, `sdk` and `bank` passed once under the race detector.
+
+A bank's run with `--allow-without-quorum` asks for absences at size 0. No party signs one for a logged ID, but a proxy can replay one that it fetched before the request. That option already accepts a receipt from a fork.
