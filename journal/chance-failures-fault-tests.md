@@ -79,3 +79,8 @@ The model that judged these wrote none of the changes. It read the tests, and re
 | `TestFalseClaimsOfLatenessDoNotPenalizeAnHonestSubmitter` | `TestLateFifthAcknowledgementIsPenalizedOnlyWithAClaim` | Stricter. The scenario and the firm assertion are the same, and the expected failure became the exact set of proposers. The behaviour itself is [unchanged](bugs/honest-submitter-penalized.md). |
 | `TestSlowStreamsBesideFalseCosignaturesDelayAnotherSubmitterBriefly` | `…ByAtMostTheLag` | Stricter. The scenario is the same, and its firm limit fell from 2 s to 537 ms. The lower limit of the expected failure is [still missed](bugs/false-cosignatures-prolong-lag.md). |
 | `TestPartyWithHighMarginDoesNotCountStoppedLeader` | `TestBrieflyPausedLeadersDoNotCountTowardsMargin` | It set and read `countedUntil`, which no longer exists. The successor asserts the consequence, that stopped leaders raise no margin. It does not start from a raised margin. |
+
+## A race that this reading missed
+
+`TestStolenKeyProcedurePaysEachPrivateDebtOnce` then failed in a full run. Its fixture returned a new submitter's gateway without waiting for it, and `custody cancel` does not repeat a call to a gateway that is still starting.
+A wrapper that starts each gateway 3 s late reproduced the same failure at the same step. The fixture now waits for a definitive answer to a lookup, and the test passes with that wrapper. No assertion or limit changed.

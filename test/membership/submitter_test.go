@@ -34,7 +34,12 @@ func (f *fixture) addSubmitter(submitterID string) *cluster.Endpoint {
 	f.startServer("gateway", directory)
 	manifest := *f.Manifest
 	manifest.Gateway.URL, manifest.Gateway.TokenFile = "http://"+address, filepath.Join(directory, "token")
-	return cluster.NewEndpoint(f.t, &manifest)
+	endpoint := cluster.NewEndpoint(f.t, &manifest)
+	// A command such as `custody cancel` does not wait for a gateway that is still starting.
+	cluster.CallUntilDefinitive(f.t, func(ctx context.Context) (*receipt.Receipt, error) {
+		return endpoint.Client.GetReceipt(ctx, "never-logged")
+	})
+	return endpoint
 }
 
 func (f *fixture) requireForbidden(endpoint *cluster.Endpoint, request client.Request) {
