@@ -76,3 +76,25 @@ The attempt had two defects of its own.
 
 - **Party 1 had stopped leading** 18 s before it lost power, because I issued that fault too late.
 - **The proxy ran out of file descriptors** at about second 380, and then changed its lies only twice more. Unlike a replica, it gave each client all its stripes. It now rations them.
+
+### 4. Twenty minutes
+
+The build was `27e6d88a`, whose credits ramp up many clients faster. Twenty minutes filled 21 of the 24 GB that a machine had free. The machines were the same, and the honest parties again got those with the least recent steal time.
+This time they stayed quiet, with means of 1 to 13%. The machines of the clients and gateways lost 10 to 42%. The fault waited until party 1 led by itself.
+
+**The goal is missed: 5,526 of 120 million requests were refused at running clients and gateways, and 9% of the SDK clients' windows exceeded 1 s.** No answer was wrong in 119,869,882 receipts, and all seven parties ended with the same root.
+A window here is that of one load generator, so of 25 SDK clients or one gateway. The worst ones leave out those with a miss.
+
+| From second | Event | Misses | SDK clients: p50; median and worst window, ms | Gateways: the same |
+|--:|---|--:|---|---|
+| 0 | All start together. | 0 | 431; 882; 1,524 | 386; 831; 2,159 |
+| 20 | Party 4 lies from second 30. | 0 | 382; 681; 1,571 | 329; 520; 806 |
+| 124 | The leader loses power at second 134, and is started 21 s later. | 0 | 457; 936; 2,034 | 371; 667; 1,034 |
+| 185 | | 0 | 406; 695; 2,138 | 343; 515; 927 |
+| 370 | Party 1 loses its disk at second 380. | 0 | 439; 760; 1,087 | 379; 604; 775 |
+| 410 | | **5,526** | 427; 745; 2,117 | 379; 623; 3,029 |
+| 790 | Two gateways restart at second 800, in 0.8 and 1.4 s. | 4,641 that found no listener | 386; 667; 1,044 | 323; 500; 547 |
+| 825 | | 0 | 422; 783; 1,684 | 346; 569; 1,494 |
+
+The refusals fell into seconds 495 to 510. Party 4 ignored all envelopes and jobs, party 1 was still fetching its old data, and the hosts of party 6 and of the refusing gateway withheld up to 44 and 48%.
+The wiped party had its index after about 135 s, and was complete within 261 s. The monitors made 1,200,000 passes without an alert, with a p99 of 425 to 463 ms. The leader changed about 120 times.
