@@ -98,3 +98,31 @@ A window here is that of one load generator, so of 25 SDK clients or one gateway
 
 The refusals fell into seconds 495 to 510. Party 4 ignored all envelopes and jobs, party 1 was still fetching its old data, and the hosts of party 6 and of the refusing gateway withheld up to 44 and 48%.
 The wiped party had its index after about 135 s, and was complete within 261 s. The monitors made 1,200,000 passes without an alert, with a p99 of 425 to 463 ms. The leader changed about 120 times.
+
+### 5. Ten minutes with the final code
+
+The build was `6f62d232`, on the machines and with the roles of the fourth attempt. It differs from that build in a rule of slow start and in `store check`. There was no time for a longer run.
+
+**The goal is missed: 112,893 of 60 million requests, or 0.19%, were refused at running clients and gateways, and 21% of the SDK clients' windows exceeded 1 s.** No answer was wrong in 59,820,925 receipts, and all seven parties ended with the same root.
+The honest parties had a mean steal time of 1 to 11%, and the clients and gateways 10 to 33%.
+
+| From second | Event | Misses | SDK clients: p50; median and worst window, ms | Gateways: the same |
+|--:|---|--:|---|---|
+| 0 | All start together. | 0 | 435; 745; 1,165 | 357; 604; 737 |
+| 20 | Party 4 lies from second 30. | 0 | 379; 674; 1,034 | 313; 500; 839 |
+| 250 | The leader loses power at second 261, and is started 20 s later. | 0 | 481; 984; 1,701 | 398; 767; 1,237 |
+| 310 | | 0 | 505; 1,154; 1,823 | 439; 955; 1,213 |
+| 330 | Party 1 loses its disk at second 341, and counts again after 5 s. | 0 | 536; 974; 1,366 | 453; 783; 1,065 |
+| 370 | | **21,924** | 490; 882; 3,379 | 422; 688; 3,029 |
+| 490 | Two gateways restart at second 500, in 1.5 s. | **90,969**, and 6,338 that found no listener | 648; most have a miss; 5,031 | 542; most have a miss; 4,042 |
+| 525 | | 0 | 476; 798; 1,201 | 410; 623; 965 |
+
+The first refusals began near second 443, while party 4 withheld its shares and party 2's host withheld up to 35%. The others began near second 504, while party 4 ignored all envelopes and jobs, that host withheld up to 49%, and two gateways had just restarted.
+So as in the fourth attempt, a liar that stalls its jobs and one starved host sufficed. I did not trace those seconds.
+The monitors made 600,000 passes without an alert. The leader changed about 60 times. Two runs on hosts that vary this much do not show whether this build is worse than the fourth attempt's.
+
+## What the target still lacks
+
+- **Spare CPU time.** The parties were 56 to 73% busy without their steal time, and the Byzantine proxy slows its party. One further host that withholds over a third of its CPU time then brings the cluster near [its limit](where-the-time-goes.md#what-stands-in-the-way).
+- **Room in the second.** The gap between envelopes takes up to 450 ms of it, so a retry or a change of leader puts a window above 1 s.
+- **Thirty minutes** need about 32 GB for each party, or an archive.

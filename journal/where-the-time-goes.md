@@ -167,4 +167,4 @@ That is at most 3% of the p99. A party that lags for long is reported as not cau
 - **No function is worth more than a few percent.** The largest part of a party's work, checking the signing packages, is a tenth of its cores. It is vector arithmetic on jobs of about 70 items.
 - **A party that has fallen behind counts as a third fault.** In one run a host withheld 38% of party 3's CPU time, and that party was at least 3.6 s behind when two others were killed. Nothing was signed for 5 to 7 s, and the cluster then stayed overloaded
   for the remaining 12 s, with 1,320,180 misses in all. With two faulty parties, 100,000 payouts/s need five hosts that each withhold less than about a third.
-- **Gateways that start together with 400 clients refuse calls** for about 5 s, in 8 of the 17 runs on the second machines that had no slow party. That is a [known bug](bugs/gateway-starts-with-many-clients.md).
+- **Gateways that start together with 400 clients refuse calls** for about 5 s, in 8 of the 17 runs on the second machines that had no slow party. The credits [have changed since](bugs/gateway-starts-with-many-clients.md), and the last two rehearsals started without a refusal.
