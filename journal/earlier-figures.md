@@ -354,3 +354,11 @@ That is `BenchmarkPrivatePayouts` in [`test/clients`](../test/clients), with 100
 
 `custody sign` needed at most 643 MiB, and the returns 1,447 MiB. On an idle machine of that kind, it signed **ten million** CSV rows on 2,000 keys in 151 to 167 s, with 1.3 GiB (`-rows 10000000 -formats clear -commands sign`).
 Their receipts need about 24 GB of disk.
+
+## Added to that page later
+
+The first paragraph belongs to the overloads, and the second to the slow disks.
+
+With credits, four clients offered 24,000/s to a cluster whose fourteen servers shared one core. Accepted calls had a p99 of 1.4 to **2.6** s with AVX2, and [exceeded 2 s](../docs/known-issues.md#overload-of-a-very-small-cluster) in 5 of 48 runs. Each client got about a quarter of the receipts.
+
+On an idle host, the second row's worst window was 0.92 to 1.15 s in six runs on 32 cores. On ten cores it was 0.90 to 1.73 s in 54 runs of several builds, and [over 1.5 s in three](one-slow-disk-of-five.md).

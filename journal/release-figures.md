@@ -5,7 +5,7 @@
 [Performance](../docs/performance.md) had collected the figures of many builds, so a reader could not tell which described the release. Its figures were therefore measured again on the final product code, and the old page [moved here](earlier-figures.md).
 The final runs had about half an hour of one machine, so most figures have one run.
 
-Every run below used a fresh virtual machine with 32 cores of an AMD EPYC (Zen 3, AVX2 without AVX-512) and the build of `GOEXPERIMENT=simd`. No run had a wrong answer or a violation of the history checker. Latencies are in ms.
+Every run below used a fresh virtual machine with 32 cores of an AMD EPYC (Zen 3, AVX2 without AVX-512) and the build of `GOEXPERIMENT=simd`. No run reported a wrong answer, but the errors of the [two failed final runs](#the-final-code) were lost. Latencies are in ms.
 
 ## Which runs can share the machine
 
@@ -44,3 +44,28 @@ The other scenarios at `5f417dd0`, alone, had no miss: `wiped-disk` 346, `unequa
 | `62477d7d` | ten million derived keys | The p99 was 157, the highest rate 115,341/s and a replica's memory 1,821 MiB. A restart took 1.6 s and a rejoin 8.6 s. |
 | `62477d7d` | a million payouts in pain.001, on 16 cores | `sign` took 25.5 s, and 14.3 s again. `accept` took 6.3 s, `export` 8.3 s and `return` 16.4 s. |
 | `62477d7d` | a log of 10^8 entries, at 6,000/s | The p99 was 183. A restart took 0.68 s and a rejoin 1.5 s. With five parties the p99 was then 200, and 264 beside old IDs. |
+| `47752ce8` | the reference network | The p99 was 210 at 12,000/s and 629 at 40,000/s. Offered 90,000/s, it answered 71,916/s with a p99 of 936. A party caught up at 646,729 payouts/s. |
+| `47752ce8` | `starved-hosts`, three at once | They had **3,605, 3,523 and 4,713 misses**. At `d67b0d69`, with other cores and the data in memory, one of six runs had misses. I did not bisect that. |
+| `47752ce8` | 1, 120 and 400 clients | The p99 was 158, 444 and 1,842, with no miss. The servers took 291, 853 and 1,189 µs. |
+| `47752ce8` | faults, two at once, with 397 s of steal time | The worst windows were 4,421 for `return-60s`, 598 for `forge-in-every-role` and 604 for `stall-in-every-role`, with no miss. |
+
+## The final code
+
+All runs are of `6f62d232`. [Performance](../docs/performance.md) has their figures, and this section has what it omits. The first machine was quiet, with 31 s of steal time in 17 minutes. It ran the comparison, the reference network, the slow disks and `scripts/benchmark`.
+
+| In the order of the runs | `9c60989` | `6f62d232` |
+|---|---|---|
+| goodput a second | 24,807, 24,609, 24,888 | 53,102, 50,804, 55,593 |
+| µs at 12,000/s | 618, 600, 612 | 366, 358, 371 |
+| the p99 of those | 137, 137, 136 | 152, 150, 150 |
+
+The search for the highest rate held 64,000 and 96,000/s, and had misses at 100,000, 104,000 and 112,000/s.
+
+The second machine ran the rest, and its host was busy at times.
+
+| Runs | Steal time | Result |
+|---|---|---|
+| the upgrade, beside the namespace and then the approvals at the parties | 180 s in 135 s | **The upgrade failed.** My filter kept only the first lines of its log, and so lost the cause. The parties took 277 µs without approval, and 352, 421 and 508 µs with 48, 12 and 1 payouts an approval, with a p99 of 79, 652, 417 and 479. The page omits those. |
+| the approval service, beside the pain.001 file | 43 s in 102 s | as on the page |
+| building the long log, beside creating ten million keys | 1 s in 148 s | 124 s and 110 s |
+| the long log and then the keys, alone | 292 s in 123 s | **`BenchmarkRejoin` failed:** 51 of 1,051 calls with old IDs failed, and the filter lost their error. The others passed. |
