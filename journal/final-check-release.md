@@ -2,7 +2,7 @@
 
 A model that wrote none of the service made this check, on production builds. It is no human audit. The last round ran on `6f62d232`.
 The check found [one wrong answer](bugs/bank-trusts-unsigned-absence.md), in the bank's ledger behind a proxy, which `5da077f1` fixed. It found no lost data, and no wrong answer of a party or a gateway.
-In the last round, 2 of 5 runs missed the promised latency, on saturated cores. So this check does not show that the latency holds.
+In the last round, 3 of 8 runs missed the promised latency: two on saturated cores, and one [while no archive answered](bugs/refusal-waits-for-archive.md).
 
 ## Promises and method
 
@@ -40,9 +40,12 @@ All processes and the recorder shared five cores, at a round trip of 30 ms. They
 | a party is replaced; 103 | 260 | 12,888 | 1,836 | 92, 58 | lookups had 2,348 ms, and cancellations 2,131 |
 | two parties crash, pause or lose disks, with 0.1% packet loss; 104 | 274 | 13,362 | 1,907 | 92, 57 | lookups had 2,108 ms, and cancellations 2,015 |
 | two Byzantine parties, and crashes; 107 | 341 | 10,897 | 1,104 | 91, 61 | none |
+| S3 archives, and two wiped joiners; 112 | 286 | 115,802 | **9,005** | 93, 66 | latency while the S3 server was down (3) |
+| gateways and leaders are killed; 105 | 548 | 8,339 | 1,175 | 72, 64 | none |
+| fsyncs of 50 to 200 ms, and stalls; 106 | 309 | 8,827 | 1,201 | 82, 69 | none |
 
-All 40 runs together had 1,094,933 receipts and 2,230 approved payouts. The bank booked 156,493 payouts through 972 kills, and `custody sign` was killed 412 times.
-Joiners took part in 9,512 answers about new IDs and 86 about old ones, while two other parties were paused or lying.
+All 43 runs together had 1,227,901 receipts and 2,316 approved payouts. The bank booked 185,193 payouts through 1,169 kills, and `custody sign` was killed 493 times.
+Joiners took part in 12,326 answers about new IDs and 123 about old ones, while two other parties were paused or lying.
 
 ## Earlier runs
 
@@ -88,7 +91,7 @@ The runs of `5f417dd0` shared their cores with a whole test suite, so their late
 
 1. The checker required a quorum in one call. Two concurrent calls with one approval each had both sent the payout. It now takes the union of the approvers, and later runs had at least 50 such entries, all with two valid approvals.
 2. The recorder took the final log from a checkpoint that did not yet cover its last 80 requests. It now waits until the checkpoint has every party's size.
-3. [A refusal beside an old retry waited for the archive.](bugs/refusal-waits-for-archive.md) That miss does not come from the CPU. The run also reported stale parties, because the tool that appends old blocks replaces their vote logs.
+3. [A refusal beside an old retry waited for the archive.](bugs/refusal-waits-for-archive.md) That miss does not come from the CPU. In run 112, five calls without an old request waited for up to 9 s, and three of them ended with `unavailable`. Their pattern fits the same cause. Run 15 also reported stale parties, because the tool that appends old blocks replaces their vote logs.
 4. One of 76 lookups in a window got `unavailable`, while its submitter was being revoked.
 5. This is the seed that had a p99 of 3.9 s before. The miss is again in `flood`, with the cores at 99% and the flooding proxies on them. It [passed on eight cores](final-check-credits.md), and was not repeated on more than five.
 6. Six parties deleted their first entries, and the seventh kept them for the 4 minutes that the recorder waited, so the later faults did not run. The recorder had probably appended its blocks before that party began to count them. It now waits 40 s instead of 18.
@@ -104,7 +107,7 @@ Each way met a new and a resumed monitor, `reconcile --follow-chains`, and six r
 |---|---|
 | before the heads were signed, in three ways, as a negative control | 25 wrong answers of 31 |
 | `5f417dd0` | The signed heads held. A denied lookup gave two kinds of [wrong answer](bugs/bank-trusts-unsigned-absence.md). |
-| `6f62d232` | It was run in four ways after the fix, on an earlier commit, without a wrong answer. |
+| `6f62d232` | None of 131 runs gave a wrong answer. One was a running monitor whose unsigned heads never changed. |
 
 The other users of an unsigned 404 were only read. They fail or need a signed statement. The exception is `custody keys list`, from which a proxy can omit a key, or whose column `frozen` it can alter.
 No payment depends on that list, and signing it needs a new format. The [reference](../docs/reference/governance.md#listing-permissions-and-keys) now states that limit.

@@ -6,6 +6,7 @@ Status: deliberate. Rank 2.
 
 **How it showed.** A batch of 38 requests took 6.7 s, and ended as the server returned. None of its requests was old, and its new payouts were logged within 0.3 s. Three others were refused, for a frozen or an unknown key.
 Another caller had retried an archived request through the same gateway 10 ms earlier. That was the only such call among the 2,321 requests of its 10 s, but the batch alone made that window's p99 miss 2 s.
+In a second run, five calls without an old request waited for up to 9 s, and three of them ended with `unavailable`.
 
 **Cause.** The SDK merges concurrent calls into one envelope, and splits that if it has an old request. The first envelope can still be ordered and log a request that the second has refused, so only its outcome decides a refusal.
 It needs the archive. That the two calls shared an envelope is inferred from their times, and from this rule.
