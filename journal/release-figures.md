@@ -69,3 +69,13 @@ The second machine ran the rest, and its host was busy at times.
 | the approval service, beside the pain.001 file | 43 s in 102 s | as on the page |
 | building the long log, beside creating ten million keys | 1 s in 148 s | 124 s and 110 s |
 | the long log and then the keys, alone | 292 s in 123 s | **`BenchmarkRejoin` failed:** 51 of 1,051 calls with old IDs failed, and the filter lost their error. The others passed. |
+
+To get those errors, both benchmarks ran again on a third machine, alone and with 2 s of steal time in all. **Neither failure recurred, so both remain unexplained.** The steal time is only a likely cause.
+The check of old IDs counts a refusal and a wrong answer alike, so the failed run does not exclude a wrong answer.
+
+| Benchmark | Result |
+|---|---|
+| the upgrade, on 32 cores | It had no miss in 1,011,990 payouts, and a worst window of 295. |
+| `BenchmarkLoad` of the long log | The p99 was 202, and a restart took 0.60 s. |
+| `BenchmarkRejoin`, on 32 cores | The party counted after 1.44 s. The p99 was then 204, and 249 beside old IDs. |
+| the same on four cores, as an attempt to reproduce the failure | It passed, with 2.07 s, 353 and 485. |
