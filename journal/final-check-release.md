@@ -3,6 +3,7 @@
 A model that wrote none of the service made this check, on production builds. It is no human audit. The last round ran on `6f62d232`.
 The check found [one wrong answer](bugs/bank-trusts-unsigned-absence.md), in the bank's ledger behind a proxy, which `5da077f1` fixed. It found no lost data, and no wrong answer of a party or a gateway.
 In the last round, 3 of 8 runs missed the promised latency: two on saturated cores, and one [while no archive answered](bugs/refusal-waits-for-archive.md).
+Of 7 runs that had missed it on five cores, 7 broke no rule on eight.
 
 ## Promises and method
 
@@ -44,8 +45,23 @@ All processes and the recorder shared five cores, at a round trip of 30 ms. They
 | gateways and leaders are killed; 105 | 548 | 8,339 | 1,175 | 72, 64 | none |
 | fsyncs of 50 to 200 ms, and stalls; 106 | 309 | 8,827 | 1,201 | 82, 69 | none |
 
-All 43 runs together had 1,227,901 receipts and 2,316 approved payouts. The bank booked 185,193 payouts through 1,169 kills, and `custody sign` was killed 493 times.
+The 43 runs on five cores together had 1,227,901 receipts and 2,316 approved payouts. The bank booked 185,193 payouts through 1,169 kills, and `custody sign` was killed 493 times.
 Joiners took part in 12,326 answers about new IDs and 123 about old ones, while two other parties were paused or lying.
+
+## The misses, on eight cores
+
+These runs repeat the seeds and rates of latency misses on `6f62d232`, four at a time with eight cores each. Each ran once. A seed fixes the order of the faults but not their times, so a faster run reaches more of them.
+Run 26 had no window with five healthy parties, and its longest stall was 709 ms.
+
+| Faults and seed | Requests/s | Receipts | ms | CPU, % | Broken rules |
+|---|--:|--:|--:|--:|---|
+| leaders fail, with 1% packet loss; 17 | 372 | 16,633 | 882 | 70, 59 | none |
+| two Byzantine parties, and crashes, with 0.1% packet loss; 26 | 290 | 11,203 | | 85, 63 | none |
+| changes of members, and crashes of all, with 0.1% packet loss; 37 | 333 | 27,941 | 1,784 | 75, 64 | none |
+| a party is replaced; 40 | 318 | 24,517 | 762 | 57, 53 | none |
+| a party is replaced; 103 | 284 | 9,527 | 919 | 84, 53 | none |
+| two parties crash, pause or lose disks, with 0.1% packet loss; 104 | 281 | 11,968 | 840 | 79, 49 | none |
+| Byzantine leaders; 9508 | 368 | 25,431 | 1,493 | 85, 64 | none |
 
 ## Earlier runs
 
@@ -93,10 +109,10 @@ The runs of `5f417dd0` shared their cores with a whole test suite, so their late
 2. The recorder took the final log from a checkpoint that did not yet cover its last 80 requests. It now waits until the checkpoint has every party's size.
 3. [A refusal beside an old retry waited for the archive.](bugs/refusal-waits-for-archive.md) That miss does not come from the CPU. In run 112, five calls without an old request waited for up to 9 s, and three of them ended with `unavailable`. Their pattern fits the same cause. Run 15 also reported stale parties, because the tool that appends old blocks replaces their vote logs.
 4. One of 76 lookups in a window got `unavailable`, while its submitter was being revoked.
-5. This is the seed that had a p99 of 3.9 s before. The miss is again in `flood`, with the cores at 99% and the flooding proxies on them. It [passed on eight cores](final-check-credits.md), and was not repeated on more than five.
+5. This is the seed that had a p99 of 3.9 s before. The miss is again in `flood`, with the cores at 99% and the flooding proxies on them. It passed on eight cores.
 6. Six parties deleted their first entries, and the seventh kept them for the 4 minutes that the recorder waited, so the later faults did not run. The recorder had probably appended its blocks before that party began to count them. It now waits 40 s instead of 18.
 
-No other miss was traced to a cause. Each had its cores at 94% or more in its worst window, and none was repeated on free cores.
+No other miss was traced to a cause. Each had its cores at 94% or more in its worst window.
 
 ## Readers behind a proxy
 
@@ -124,7 +140,7 @@ Three notes of the previous check accept something that its checker had rejected
 
 ## Not checked
 
-- Latency on cores with spare time, and faults at more than about 1,200 requests a second, apart from bursts of overload.
+- Latency on cores that are less than 70% busy, and faults at more than about 1,200 requests a second, apart from bursts of overload.
 - Power loss, since the previous check's file system was not kept. A killed bank or party kept its page cache.
 - The spellings of a UUID, the approval service, voids, a bank's recovery by a successor ledger, a party's move, and a total's expiry after 24 hours.
 - The promises that nobody holds a whole key and that the public cannot read payouts, which a record of answers cannot show.
