@@ -79,3 +79,6 @@ The check of old IDs counts a refusal and a wrong answer alike, so the failed ru
 | `BenchmarkLoad` of the long log | The p99 was 202, and a restart took 0.60 s. |
 | `BenchmarkRejoin`, on 32 cores | The party counted after 1.44 s. The p99 was then 204, and 249 beside old IDs. |
 | the same on four cores, as an attempt to reproduce the failure | It passed, with 2.07 s, 353 and 485. |
+
+A lack of CPU time does reproduce that failure. `BenchmarkRejoin` ran at 10^7 entries on four cores, beside 3, 7, 11 and 15 busy loops, and 215, 184, 503 and 394 of 1,200 calls with old IDs failed.
+The errors that were read were all `overloaded`, and no call returned a wrong receipt. That makes refusals the likely cause of the lost errors too, but does not prove it.
