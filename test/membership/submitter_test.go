@@ -36,9 +36,11 @@ func (f *fixture) addSubmitter(submitterID string) *cluster.Endpoint {
 	manifest.Gateway.URL, manifest.Gateway.TokenFile = "http://"+address, filepath.Join(directory, "token")
 	endpoint := cluster.NewEndpoint(f.t, &manifest)
 	// A command such as `custody cancel` does not wait for a gateway that is still starting.
-	cluster.CallUntilDefinitive(f.t, func(ctx context.Context) (*receipt.Receipt, error) {
+	if signed, refusal := cluster.CallUntilDefinitive(f.t, func(ctx context.Context) (*receipt.Receipt, error) {
 		return endpoint.Client.GetReceipt(ctx, "never-logged")
-	})
+	}); refusal == nil {
+		f.t.Fatalf("the lookup of an unused request ID returned the receipt %+v, expected a refusal", signed)
+	}
 	return endpoint
 }
 
