@@ -71,8 +71,16 @@ func FormatDerivedHeadsView(prefix string, firstIndex uint64, offset int) StateV
 	return StateView(fmt.Sprintf("derived-heads %s %d %d", prefix, firstIndex, offset))
 }
 
-// Statement is one party's PublicState, FullState, heads of keys or indexes of proposals. It results from all entries
-// below some size. Unless it has heads or indexes, it may result from later ones too.
+// FormatDerivedKeysView returns the view of one page of GET /derived-keys. prefix is valid.
+func FormatDerivedKeysView(prefix string, offset int) StateView {
+	return StateView(fmt.Sprintf("derived-keys %s %d", prefix, offset))
+}
+
+// FormatOwnerView returns the view of GET /lookup/request/<ID>?size=, whose State is the entry's index. requestID is valid.
+func FormatOwnerView(requestID string) StateView { return StateView("owner " + requestID) }
+
+// Statement is one party's PublicState, FullState, list of keys or heads, or indexes of entries. It results from all entries
+// below some size. Unless it has keys, heads or indexes of proposals, it may result from later ones too.
 type Statement struct {
 	State json.RawMessage `json:"state"`
 	// Signature is made with the party's cosigner key.
