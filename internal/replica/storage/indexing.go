@@ -221,6 +221,27 @@ func (x *requestIndex) verifyIndexHistory() error {
 	return x.checkWrite(x.ids.Clear())
 }
 
+// discardMainIndex clears an index that is wrong about the entries of covered.
+func (x *requestIndex) discardMainIndex(covered idindex.Range) error {
+	x.logger.Error("discarding the request ID index, which lacks logged IDs", "from_index", covered.Begin, "to_index", covered.End)
+	x.discardedFiles = errors.Join(x.discardedFiles, durable.NewCorruptError("the request ID index lacked IDs of the entries [%d, %d)", covered.Begin, covered.End))
+	return x.checkWrite(x.ids.Clear())
+}
+
+// verifyIndexGaps clears the index if the last entries of a gap between its runs have a request that the gap excludes.
+func (x *requestIndex) verifyIndexGaps() error {
+	for _, gap := range x.ids.ListGaps() {
+		pairs, err := x.samplePairs(idindex.Range{Begin: gap.End - min(gap.End-gap.Begin, sampledPairCount), End: gap.End})
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(pairs, func(pair idindex.Pair) bool { return gap.ExcludesFingerprint(pair.Fingerprint) }) {
+			return x.discardMainIndex(gap.Range)
+		}
+	}
+	return nil
+}
+
 // verifyUnsaltedRuns clears the index if a run of version 2 lacks one of its last pairs. It is
 // then a file of another index, or of another log under a manifest that names none.
 func (x *requestIndex) verifyUnsaltedRuns() error {
@@ -230,25 +251,31 @@ func (x *requestIndex) verifyUnsaltedRuns() error {
 			return err
 		}
 		if missingCount > 0 {
-			x.logger.Error("discarding the request ID index, which lacks logged IDs", "from_index", covered.Begin, "to_index", covered.End)
-			x.discardedFiles = errors.Join(x.discardedFiles, durable.NewCorruptError("the request ID index lacked IDs of the entries [%d, %d)", covered.Begin, covered.End))
-			return x.checkWrite(x.ids.Clear())
+			return x.discardMainIndex(covered)
 		}
 	}
 	return nil
 }
 
-// countUnindexedSamples looks up the last requests of covered. It does not wait for peers,
+// samplePairs returns the pairs of the last requests of covered. It does not wait for peers,
 // and passes over corrupt and archived entries.
-func (x *requestIndex) countUnindexedSamples(covered idindex.Range) (missingCount int, err error) {
-	var pairs []idindex.Pair
+func (x *requestIndex) samplePairs(covered idindex.Range) (pairs []idindex.Pair, err error) {
 	for end := covered.End; end > covered.Begin && len(pairs) < sampledPairCount && covered.End-end < entriesPerRange; {
 		begin := end - min(end-covered.Begin, sampledPairCount)
 		sample, err := x.readPairs(x.ctx, x.ids, ReachLocal, begin, end)
 		if err != nil && !errors.Is(err, ErrUnavailable) && !errors.Is(x.log.checkLogRead(begin, err), ErrCorrupt) {
-			return 0, err
+			return nil, err
 		}
 		pairs, end = append(pairs, sample...), begin
+	}
+	return pairs, nil
+}
+
+// countUnindexedSamples looks up the last requests of covered.
+func (x *requestIndex) countUnindexedSamples(covered idindex.Range) (missingCount int, err error) {
+	pairs, err := x.samplePairs(covered)
+	if err != nil {
+		return 0, err
 	}
 	fingerprints := make([]uint64, len(pairs))
 	for i, pair := range pairs {
@@ -272,6 +299,9 @@ func (x *requestIndex) verifyMainIndex() error {
 		x.repairMutex.Lock()
 		defer x.repairMutex.Unlock()
 		if err := x.verifyIndexHistory(); err != nil {
+			return err
+		}
+		if err := x.verifyIndexGaps(); err != nil {
 			return err
 		}
 		return x.verifyUnsaltedRuns()

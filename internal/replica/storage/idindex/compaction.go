@@ -42,7 +42,7 @@ func (x *Index) checkWrite(err error) {
 
 // installRuns makes created replace sources or, if there are none, the oldest
 // frozen memtable: first in the manifest and then for searches. A crash leaves
-// at worst files that the manifest does not list.
+// at worst files that the manifest does not list. It refuses a change that breaks the order of the runs.
 func (x *Index) installRuns(created, sources []*run) error {
 	for _, next := range created {
 		if err := x.prepareFilter(next); err != nil {
@@ -55,7 +55,11 @@ func (x *Index) installRuns(created, sources []*run) error {
 		start = slices.Index(x.runs, sources[0])
 	}
 	runs := slices.DeleteFunc(slices.Insert(slices.Clone(x.runs), start, created...), func(r *run) bool { return slices.Contains(sources, r) })
-	if err := x.writeManifest(runs); err != nil {
+	err := checkRunOrder(runs)
+	if err == nil {
+		err = x.writeManifest(runs)
+	}
+	if err != nil {
 		x.manifestMutex.Unlock()
 		return errors.Join(err, closeRuns(created))
 	}
@@ -135,7 +139,7 @@ func (x *Index) selectMerge(within partition) (sources []*run) {
 			isDue = x.needsSplit(within, candidate.PairCount) || 4*newerCount >= 7*candidate.PairCount
 		}
 		newerCount += candidate.PairCount
-		// Runs are split in order, so that those of each partition stay contiguous.
+		// Only the oldest run can be split, so a newer one does not grow to that size.
 		if isDue && end-i > 1 && (i == 0 || !x.needsSplit(within, newerCount)) {
 			sources = runs[i:end]
 		}
@@ -188,7 +192,7 @@ func (x *Index) mergeRuns(sources, replaced []*run) error {
 		info.PairCount += source.PairCount
 	}
 	lastPartition := info.Partition
-	if x.needsSplit(info.Partition, info.PairCount) {
+	if x.needsSplit(info.Partition, info.PairCount) && x.canSplitRun(replaced[0]) {
 		info.Partition, lastPartition, info.PairCount = 1, partitionCount, info.PairCount/partitionCount
 	}
 	var created []*run

@@ -10,6 +10,9 @@
 // merged at a time, so a merge needs free space for a sixteenth of the index. A run of a partition
 // is at least four times the size of that partition's newer runs together.
 //
+// The runs that can have one fingerprint cover ascending and disjoint ranges of the log. So only the
+// oldest unpartitioned run is ever split. Each start and each change of the runs checks that order.
+//
 // At each snapshot the manifest records the log's size and root. A start truncates the index to the
 // last recorded size that the log has. Truncation only lowers a run's end in the manifest, so it
 // costs no I/O.

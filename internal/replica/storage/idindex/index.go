@@ -95,8 +95,7 @@ type Index struct {
 	frozen  []*memtable
 	// spareSlots is nil, or those of the last flushed memtable.
 	spareSlots []Pair
-	// runs has the runs of each partition from oldest to newest. It is replaced,
-	// never modified.
+	// runs satisfies checkRunOrder. It is replaced, never modified.
 	runs []*run
 	// treeHeads are prefixes of the log from which the pairs are, in ascending order.
 	treeHeads []TreeHead

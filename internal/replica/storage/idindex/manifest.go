@@ -184,6 +184,10 @@ func (x *Index) openRuns(loaded *manifest, log TreeHead) error {
 		}
 		x.runs = append(x.runs, opened)
 	}
+	if err := checkRunOrder(x.runs); err != nil {
+		// A repair of an earlier release could cause this.
+		end, x.discardedFiles = 0, errors.Join(x.discardedFiles, durable.NewCorruptError("the runs of %s are out of order: %w", x.directory, err))
+	}
 	return x.truncateRuns(end)
 }
 

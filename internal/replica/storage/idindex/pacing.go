@@ -51,7 +51,7 @@ func (x *Index) WaitForMergeBacklog(ctx context.Context) error {
 
 // WaitForFastSearches ends a bulk load, and returns once no merge is due and the filters are loaded. Nothing may be inserted meanwhile.
 func (x *Index) WaitForFastSearches(ctx context.Context) error {
-	// A merge that was selected in the bulk load must end in it, or it could split runs out of order.
+	// The merges of the bulk load end first, so that they build no filters that the next ones discard.
 	if err := x.waitForMerges(ctx, 0); err != nil {
 		return err
 	}
