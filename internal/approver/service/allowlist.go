@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/bojanz/currency"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
@@ -35,10 +36,11 @@ const (
 	columnBankCode
 	columnClearingSystem
 	columnBIC
+	columnCurrency
 )
 
 // allowlistColumns ends with a column that has no meaning.
-var allowlistColumns = [...]string{"key_id", "account", "bank_code", "clearing_system", "bic", "note"}
+var allowlistColumns = [...]string{"key_id", "account", "bank_code", "clearing_system", "bic", "currency", "note"}
 
 // allowlist holds the accounts that each key may pay. Its zero value is empty.
 type allowlist struct {
@@ -49,12 +51,17 @@ type allowlist struct {
 	rowCount int
 }
 
-// destination is all that decides where a payout's money goes.
+// destination decides where a payout's money goes. If it names no country, the bank infers one from the currency.
 type destination struct{ account, bankCode, clearingSystem, bic string }
 
-func hashEntry(keys string, payee destination) [sha256.Size]byte {
+func (d destination) needsCurrency() bool {
+	return d.clearingSystem == "" && d.bic == "" && !account.IsInternational(d.account)
+}
+
+// hashEntry takes an empty currency for a row that permits every currency.
+func hashEntry(keys, currency string, payee destination) [sha256.Size]byte {
 	input := make([]byte, 0, 256)
-	for _, field := range [...]string{keys, payee.account, payee.bankCode, payee.clearingSystem, payee.bic} {
+	for _, field := range [...]string{keys, currency, payee.account, payee.bankCode, payee.clearingSystem, payee.bic} {
 		input = append(binary.AppendUvarint(input, uint64(len(field))), field...)
 	}
 	return sha256.Sum256(input)
@@ -67,14 +74,19 @@ func (l *allowlist) containsPayee(payout *receipt.Payout) bool {
 	if payout.Scheme == scheme.SEPA && account.IsIBAN(payout.Account) {
 		payee.bic = ""
 	}
-	if _, isListed := l.entries[hashEntry(payout.KeyID, payee)]; isListed {
+	hasRow := func(keys string) bool {
+		_, isListed := l.entries[hashEntry(keys, "", payee)]
+		if !isListed {
+			_, isListed = l.entries[hashEntry(keys, payout.Amount.Currency.String(), payee)]
+		}
+		return isListed
+	}
+	if hasRow(payout.KeyID) {
 		return true
 	}
 	for text, pattern := range l.patterns {
-		if pattern.MatchesKey(payout.KeyID) {
-			if _, isListed := l.entries[hashEntry(text, payee)]; isListed {
-				return true
-			}
+		if pattern.MatchesKey(payout.KeyID) && hasRow(text) {
+			return true
 		}
 	}
 	return false
@@ -148,10 +160,17 @@ func (l *allowlist) addRow(columns []int, cells []string) error {
 	if err != nil {
 		return err
 	}
-	l.entries[hashEntry(keys, payee)] = struct{}{}
+	code := strings.ToUpper(values[columnCurrency])
+	if code == "" && payee.needsCurrency() {
+		return fmt.Errorf("account %.64q names no country, so it would also match another country's account; give the row a currency, or its bank_code and clearing_system", payee.account)
+	}
+	if code != "" && !currency.IsValid(code) {
+		return fmt.Errorf("currency is %.40q, expected a current ISO 4217 code such as GBP", code)
+	}
+	l.entries[hashEntry(keys, code, payee)] = struct{}{}
 	if account.IsIBAN(payee.account) {
 		// An IBAN names its bank, so a payout need not.
-		l.entries[hashEntry(keys, destination{account: payee.account})] = struct{}{}
+		l.entries[hashEntry(keys, code, destination{account: payee.account})] = struct{}{}
 	}
 	return nil
 }

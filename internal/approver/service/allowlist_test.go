@@ -15,11 +15,11 @@ const (
 	listedIBAN = "DE89370400440532013000"
 	bankIBAN   = "GB29NWBK60161331926819"
 
-	sampleAllowlist = `key_id,account,bank_code,clearing_system,bic,note
-key-0,de89 3704 0044 0532 0130 00,,,,"Ada, Berlin"
-merchant-*,31926819,60-16-13,gbdsc,,
-key-{5..9},` + bankIBAN + `,,,nwbkgb2l,
-key-0,60-16-13 31926819,,,,a payout without a scheme
+	sampleAllowlist = `key_id,account,bank_code,clearing_system,bic,currency,note
+key-0,de89 3704 0044 0532 0130 00,,,,,"Ada, Berlin"
+merchant-*,31926819,60-16-13,gbdsc,,,
+key-{5..9},` + bankIBAN + `,,,nwbkgb2l,,
+key-0,60-16-13 31926819,,,,gbp,a payout without a scheme
 `
 )
 
@@ -54,8 +54,26 @@ func TestAllowlistComparesKeyAccountAndBank(t *testing.T) {
 			{"key-0", "", destination{}, false},
 		} {
 			payout := receipt.Payout{KeyID: c.keyID, Account: c.payee.account, Details: receipt.Details{Scheme: c.scheme, BankCode: c.payee.bankCode, ClearingSystem: c.payee.clearingSystem, BIC: c.payee.bic}}
+			payout.Amount.Currency = receipt.Currency{'G', 'B', 'P'}
 			if list.containsPayee(&payout) != c.isListed {
 				t.Errorf("%s: %+v has the opposite result", form, c)
+			}
+		}
+	}
+}
+
+func TestNationalAccountIsListedOnlyInItsCurrency(t *testing.T) {
+	const number = "200000 40118822"
+	_, err := parseAllowlist(strings.NewReader("key_id,account\nkey-0," + number))
+	assert.CheckErrorText(t, err, "give the row a currency")
+	_, err = parseAllowlist(strings.NewReader("key_id,account,currency\nkey-0," + number + ",pounds"))
+	assert.CheckErrorText(t, err, "ISO 4217")
+	list := assert.RequireValue(parseAllowlist(strings.NewReader("key_id,account,currency\nkey-*," + number + ",GBP\nkey-0," + listedIBAN + ",GBP\nkey-0,ada@example.com,")))
+	for _, listedAccount := range []string{number, listedIBAN, "ada@example.com"} {
+		for _, code := range []string{"GBP", "AUD"} {
+			payout := receipt.Payout{KeyID: "key-0", Account: listedAccount, Amount: receipt.Amount{Currency: receipt.Currency([]byte(code))}}
+			if expected := code == "GBP" || strings.Contains(listedAccount, "@"); list.containsPayee(&payout) != expected {
+				t.Errorf("%s in %s is listed: %t, expected %t", listedAccount, code, !expected, expected)
 			}
 		}
 	}
