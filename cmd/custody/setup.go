@@ -20,21 +20,22 @@ import (
 )
 
 type setupCommand struct {
-	Secrets        setupSecretsCommand    `cmd:"" help:"Step 1, each party: generate its secrets."`
-	Descriptor     setupDescriptorCommand `cmd:"" help:"Step 2, each party: sign its public keys and addresses."`
-	Genesis        setupGenesisCommand    `cmd:"" help:"Step 3, anyone: combine seven descriptors into the genesis file."`
-	Confirm        setupConfirmCommand    `cmd:"" help:"Step 4, each party: check the genesis file and print its fingerprint."`
-	Init           setupInitCommand       `cmd:"" help:"Step 5, each party, once: write its configuration and the first-start marker."`
-	Policy         setupPolicyCommand     `cmd:"" help:"Step 6, anyone: wait for the running cluster and write policy.txt."`
-	Submitter      setupSubmitterCommand  `cmd:"" help:"Generate a submitter's key."`
-	Approver       setupApproverCommand   `cmd:"" help:"Generate the key of a person or service that approves payouts."`
-	Gateway        setupGatewayCommand    `cmd:"" help:"Write a gateway's configuration and token."`
-	Token          setupTokenCommand      `cmd:"" help:"Create a named token of a gateway, limited to some routes, keys and request IDs."`
-	BlindingSecret setupBlindingCommand   `cmd:"" help:"Create the platform's secret for private payouts, or add a new one."`
-	Restore        setupRestoreCommand    `cmd:"" help:"Write the configuration of a party that has run before, from its secrets."`
-	Join           setupJoinCommand       `cmd:"" help:"Write the configuration for new secrets, before a change of membership."`
-	Update         setupUpdateCommand     `cmd:"" help:"Add the proven changes of membership to a genesis file or a trust policy."`
-	Check          setupCheckCommand      `cmd:"" help:"Ask the cluster whether a secret is current, pending or retired."`
+	Secrets        setupSecretsCommand       `cmd:"" help:"Step 1, each party: generate its secrets."`
+	Descriptor     setupDescriptorCommand    `cmd:"" help:"Step 2, each party: sign its public keys and addresses."`
+	Genesis        setupGenesisCommand       `cmd:"" help:"Step 3, anyone: combine seven descriptors into the genesis file."`
+	Confirm        setupConfirmCommand       `cmd:"" help:"Step 4, each party: check the genesis file and print its fingerprint."`
+	Init           setupInitCommand          `cmd:"" help:"Step 5, each party, once: write its configuration and the first-start marker."`
+	Policy         setupPolicyCommand        `cmd:"" help:"Step 6, anyone: wait for the running cluster and write policy.txt."`
+	Submitter      setupSubmitterCommand     `cmd:"" help:"Generate a submitter's key."`
+	Approver       setupApproverCommand      `cmd:"" help:"Generate the key of a person or service that approves payouts."`
+	Gateway        setupGatewayCommand       `cmd:"" help:"Write a gateway's configuration and token."`
+	SwitchGateway  setupSwitchGatewayCommand `cmd:"" help:"After a theft: give a gateway a new submitter, and revoke all its tokens."`
+	Token          setupTokenCommand         `cmd:"" help:"Create a named token of a gateway, limited to some routes, keys and request IDs."`
+	BlindingSecret setupBlindingCommand      `cmd:"" help:"Create the platform's secret for private payouts, or add a new one."`
+	Restore        setupRestoreCommand       `cmd:"" help:"Write the configuration of a party that has run before, from its secrets."`
+	Join           setupJoinCommand          `cmd:"" help:"Write the configuration for new secrets, before a change of membership."`
+	Update         setupUpdateCommand        `cmd:"" help:"Add the proven changes of membership to a genesis file or a trust policy."`
+	Check          setupCheckCommand         `cmd:"" help:"Ask the cluster whether a secret is current, pending or retired."`
 }
 
 type encryptionFlags struct {

@@ -60,6 +60,9 @@ func CreateFile(path string, data []byte, mode fs.FileMode) error {
 // atomically and durably. It keeps the permissions, or says on standard error which it cannot keep.
 func ReplacePublicFile(path string, data []byte) error { return replaceFile(path, data, PublicMode) }
 
+// ReplaceSecretFile is ReplacePublicFile for content that other users must not be able to read at any time.
+func ReplaceSecretFile(path string, data []byte) error { return replaceFile(path, data, SecretMode) }
+
 // replaceFile gives the new file initialMode until it has the permissions of the old one.
 func replaceFile(path string, data []byte, initialMode fs.FileMode) error {
 	path, err := filepath.EvalSymlinks(path)

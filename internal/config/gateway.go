@@ -134,6 +134,15 @@ func (f *GatewayFile) LocateScopedTokens(directory string) string {
 	return baseDirectory(directory).resolvePath(cmp.Or(f.ScopedTokensFile, ScopedTokensFileName))
 }
 
+// CredentialPaths locates the files that let a gateway and its callers sign. Token and Passphrase can be empty.
+type CredentialPaths struct{ Secret, Passphrase, Token, ScopedTokens string }
+
+// LocateCredentials is LocateScopedTokens for all of those files.
+func (f *GatewayFile) LocateCredentials(directory string) CredentialPaths {
+	base := baseDirectory(directory)
+	return CredentialPaths{base.resolvePath(f.SecretFile), base.resolvePath(f.PassphraseFile), base.resolvePath(f.TokenFile), f.LocateScopedTokens(directory)}
+}
+
 // LoadPrivateToken is LoadToken for a file that other users must not be able to read.
 func LoadPrivateToken(path string) (string, error) {
 	token, err := LoadToken(path)

@@ -2,8 +2,9 @@ package setup
 
 import (
 	"cmp"
-	"crypto/rand"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"net/url"
 	"path/filepath"
@@ -233,6 +234,12 @@ func ConfigureGateway(directory string, genesis *protocol.Membership, policy []b
 	if err := checkAbsent(configPath, filepath.Join(directory, TokenFileName)); err != nil {
 		return err
 	}
+	if err := checkAbsent(file.LocateScopedTokens(directory)); errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("the tokens in %s would sign for submitter %s; delete that file if they may be stolen, and otherwise copy it there after this command",
+			file.LocateScopedTokens(directory), file.SubmitterID)
+	} else if err != nil {
+		return err
+	}
 	if err := CreatePublicFile(filepath.Join(directory, GenesisFileName), config.MarshalGenesis(genesis)); err != nil {
 		return err
 	}
@@ -245,7 +252,7 @@ func ConfigureGateway(directory string, genesis *protocol.Membership, policy []b
 	return config.CreateFile(configPath, config.MarshalTOML(file), config.PublicMode)
 }
 
-// CreateToken writes a gateway's bearer token, with 130 random bits, in directory.
+// CreateToken writes a gateway's bearer token in directory.
 func CreateToken(directory string) error {
-	return config.CreateFile(filepath.Join(directory, TokenFileName), []byte(rand.Text()+"\n"), config.SecretMode)
+	return config.CreateFile(filepath.Join(directory, TokenFileName), generateToken(), config.SecretMode)
 }
