@@ -119,6 +119,7 @@ func (c *cancelCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("request_id %q is not known to be cancelled, so do not issue the payout under a new ID: %w", c.RequestID, err)
 	}
 	if result.Receipt != nil {
+		addReplaced(ctx, gateway, verifier, result.Receipt)
 		return reportSigned(request, result.Receipt)
 	}
 	if _, err := fmt.Printf("%s\n", result.Cancellation.AppendJSON(nil)); err != nil {
@@ -126,6 +127,23 @@ func (c *cancelCommand) Run(ctx context.Context) error {
 	}
 	fmt.Fprintf(os.Stderr, "request_id %q is cancelled by log entry %d, and will never be signed\n", c.RequestID, result.Cancellation.Proof.Index)
 	return nil
+}
+
+// addReplaced completes the receipt of a replacement, which no bank accepts without that of its first payout.
+func addReplaced(ctx context.Context, gateway signing.Signer, verifier *receipt.Verifier, signed *receipt.Receipt) {
+	payout, err := receipt.ParsePayout(signed.Message)
+	if err != nil || payout.Replaces == "" || signed.Replaced != nil {
+		return
+	}
+	first, err := gateway.GetReceipt(ctx, payout.Replaces)
+	if err == nil {
+		err = cmp.Or(verifyCancelResult(verifier, client.CancelResult{Receipt: first}), payout.CheckReplacesMessage(first.Message))
+	}
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "the receipt lacks the field replaced, so no bank accepts it; sign the row again for the whole receipt: replaces is %q: %v\n", payout.Replaces, err)
+		return
+	}
+	signed.Replaced = first
 }
 
 // verifyCancelResult trusts the gateway if verifier is nil.
