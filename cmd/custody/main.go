@@ -39,6 +39,7 @@ type commandLine struct {
 	Sign           signCommand           `cmd:"" group:"payouts" help:"Sign a payout file and write its receipts."`
 	ApprovePayouts approvePayoutsCommand `cmd:"" group:"payouts" help:"Review and approve payouts beyond a spending limit, offline."`
 	Cancel         cancelCommand         `cmd:"" group:"payouts" help:"Make sure that a request ID is never signed, or get its receipt."`
+	Withhold       withholdCommand       `cmd:"" group:"payouts" help:"Keep a signed payout's receipt out of the file for the bank."`
 	Bank           bankCommand           `cmd:"" group:"payouts" help:"Decide which receipts a bank pays, and pay each payout once."`
 	Reconcile      reconcileCommand      `cmd:"" group:"payouts" help:"Compare receipts with a day or a range of the log, and total them."`
 

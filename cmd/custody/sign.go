@@ -81,7 +81,7 @@ func (c *signCommand) Run(ctx context.Context) error {
 	if c.DryRun {
 		summary, err := signing.PrintMessages(ctx, c.File, readOptions, os.Stdout)
 		if err == nil {
-			fmt.Fprint(os.Stderr, summary)
+			fmt.Fprint(os.Stderr, summary.DescribeDisclosure(), summary)
 		}
 		return err
 	}
@@ -126,7 +126,7 @@ func (c *signCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Wrote %d receipts to %s: %s\n%s", result.RowCount, c.Out, result.Outcome, result.Summary)
+	fmt.Printf("Wrote %d receipts to %s: %s\n%s", result.RowCount-result.Outcome.WithheldCount, c.Out, result.Outcome, result.Summary)
 	return nil
 }
 

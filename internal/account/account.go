@@ -43,8 +43,8 @@ var (
 
 // placeholders holds what programs, payment formats and people write for a missing value, in
 // lower case and without separators.
-var placeholders = strings.Fields(`null nan nat na none nil undefined objectobject blank empty missing unknown tbd tba tbc todo placeholder
-	notprovided notavailable notapplicable notspecified notset unspecified nonref noref masked redacted hidden`)
+var placeholders = strings.Fields(`null nan nat na none nil false undefined objectobject blank empty missing unknown tbd tba tbc todo placeholder
+	notprovided notavail notavailable notapplicable notspecified notset unspecified nonref noref masked redacted hidden`)
 
 func isSeparator(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }
 
@@ -53,7 +53,17 @@ func hasDigit(text string) bool { return strings.ContainsFunc(text, unicode.IsDi
 // IsPlaceholder reports whether the letters of text spell a marker of a missing value, such as
 // NULL, N/A or NOTPROVIDED, and text has no digit.
 func IsPlaceholder(text string) bool {
-	return !hasDigit(text) && slices.Contains(placeholders, strings.ToLower(strings.Join(strings.FieldsFunc(text, isSeparator), "")))
+	var buffer [32]byte
+	letters := buffer[:0]
+	for _, r := range text {
+		switch r = unicode.ToLower(r); {
+		case 'a' <= r && r <= 'z' && len(letters) < len(buffer):
+			letters = append(letters, byte(r))
+		case !isSeparator(r):
+			return false
+		}
+	}
+	return slices.Contains(placeholders, string(letters))
 }
 
 // hasPlaceholder reports whether a word of text is a placeholder. NA also ends the names of banks.
@@ -68,6 +78,11 @@ func isRandomIdentifier(text string) bool {
 		return strings.Trim(text, "{0-}") != ""
 	}
 	return tokenSyntax.MatchString(text) && mixedCaseSyntax.MatchString(text) && !strings.Contains(strings.ToLower(text), "xxxxx")
+}
+
+// IsInternational reports whether account means the same in every country, which a national account number does not.
+func IsInternational(account string) bool {
+	return IsIBAN(account) || strings.Contains(account, "@") || isRandomIdentifier(account)
 }
 
 func isMaskedPart(part string) bool {

@@ -1,6 +1,7 @@
 package account
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"strings"
@@ -32,6 +33,7 @@ var (
 		digitCount int
 	}{RoutingNumber: {"routing number", 9}, SortCode: {"sort code", 6}, BSB: {"BSB", 6}, Bankleitzahl: {"Bankleitzahl", 8}}
 	domesticSystems = map[string]ClearingSystem{"USD": RoutingNumber, "GBP": SortCode, "AUD": BSB}
+	nationalSystems = map[string]ClearingSystem{"US": RoutingNumber, "GB": SortCode, "AU": BSB, "DE": Bankleitzahl}
 
 	bicSyntax = regexp.MustCompile(`^[A-Z]{4}([A-Z]{2})[A-Z\d]{2}([A-Z\d]{3})?$`)
 	// cutBranchSyntax matches a BIC whose branch code has the wrong length.
@@ -42,6 +44,16 @@ var (
 
 // GetDomesticSystem returns the kind of bank code that national accounts in code usually have.
 func GetDomesticSystem(code receipt.Currency) ClearingSystem { return domesticSystems[string(code[:])] }
+
+// FindNationalSystem returns the kind of bank code of a bank's country, or "" if that is unknown. country and bic may be empty.
+func FindNationalSystem(country, bic string) ClearingSystem {
+	if match := bicSyntax.FindStringSubmatch(bic); match != nil && country == "" {
+		country = match[1]
+	} else if match != nil && country != match[1] {
+		return ""
+	}
+	return nationalSystems[country]
+}
 
 func isBIC(text string) bool {
 	match := bicSyntax.FindStringSubmatch(text)
@@ -112,6 +124,32 @@ func HasBankCode(account, code string) bool {
 		}
 	}
 	return false
+}
+
+// minNumberLength is the fewest digits that count as an account number after a bank code.
+const minNumberLength = 5
+
+// CheckWithoutBankCode returns an error if number contains a bank code, where the bank has a field of its own.
+// code and system may be empty. The currency then tells which kind of code number can start with.
+func CheckWithoutBankCode(number, code, system string, currency receipt.Currency) error {
+	if number == "" || IsInternational(number) {
+		return nil
+	}
+	hasCode := code != "" && HasBankCode(number, code)
+	if numeric, isNumeric := numericCodes[cmp.Or(ClearingSystem(system), GetDomesticSystem(currency))]; isNumeric {
+		groups, length := splitGroups(number), 0
+		compact := strings.Join(groups, "")
+		startsWithCode := code != "" && strings.HasPrefix(compact, code)
+		for _, group := range groups {
+			length += len(group)
+			startsWithCode = startsWithCode || length == numeric.digitCount
+		}
+		hasCode = hasCode || startsWithCode && len(compact) >= numeric.digitCount+minNumberLength && strings.Trim(compact, digits) == ""
+	}
+	if hasCode {
+		return fmt.Errorf("%.64q contains a bank code, which the bank would take for a part of the account number; give only the number here, and the code in the field for it", number)
+	}
+	return nil
 }
 
 // CheckBankName returns an error if name, which may be any name of a bank, is a damaged BIC.

@@ -402,6 +402,10 @@ components:
         reference: {type: string, maxLength: 140, description: "Unstructured remittance information."}
         pay_by: {type: string, format: date, description: "The last day, in UTC, on which the bank may pay."}
         replaces: {$ref: "#/components/schemas/RequestID"}
+        accept_values:
+          type: array
+          items: {type: string}
+          description: "Values of this payout that are correct although a check objects to them, such as a payee named Null. It is not signed."
         execution_date: {type: string, format: date}
         end_to_end_id: {type: string, maxLength: 35}
         creditor_reference: {type: string, maxLength: 35, description: "Structured remittance information, such as an RF reference. For sepa it excludes reference."}

@@ -8,10 +8,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/payoutfile/lint"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/scheme"
 	"github.com/purlane/custody/receipt"
@@ -25,6 +27,8 @@ type payoutFields struct {
 	amount, currency, payoutType string
 	// presentFields has the field of each member so far.
 	presentFields []*string
+	// acceptedValues holds the member accept_values, which is not signed. It is nil without that member.
+	acceptedValues []string
 }
 
 // decodePayouts reads the body of POST /v1/payouts. An invalid element has an error as its result.
@@ -92,6 +96,8 @@ func (f *payoutFields) readObject(decoder *jsontext.Decoder) (problem, err error
 func (f *payoutFields) setField(name []byte, value jsontext.Value) error {
 	field := f.findField(name)
 	switch {
+	case string(name) == "accept_values":
+		return f.setAcceptedValues(value)
 	case field == nil:
 		return fmt.Errorf("field %q is unknown, and would not be signed; see /openapi.yaml", string(name))
 	case slices.Contains(f.presentFields, field):
@@ -105,6 +111,28 @@ func (f *payoutFields) setField(name []byte, value jsontext.Value) error {
 		*field = string(unquoteString(value))
 	}
 	f.presentFields = append(f.presentFields, field)
+	return nil
+}
+
+func (f *payoutFields) setAcceptedValues(value jsontext.Value) error {
+	if f.acceptedValues != nil {
+		return errors.New("accept_values occurs more than once")
+	}
+	var values []string
+	if len(value) > receipt.MaxInstructionSize || json.Unmarshal(value, &values) != nil {
+		return fmt.Errorf("accept_values must be an array of strings, with at most %d bytes of JSON", receipt.MaxInstructionSize)
+	}
+	f.acceptedValues = append([]string{}, values...)
+	return nil
+}
+
+// findObjection returns the first objection that the caller has not overridden, or nil.
+func (f *payoutFields) findObjection() error {
+	for _, objection := range lint.ListObjections(&f.Payout) {
+		if !slices.Contains(f.acceptedValues, objection.Value) {
+			return fmt.Errorf("%s: %w; if it is correct as it is, list %.200q in the payout's accept_values", objection.Field, objection.Cause, objection.Value)
+		}
+	}
 	return nil
 }
 
@@ -123,7 +151,7 @@ func (f *payoutFields) buildPayout(p *privatePayout, secret *config.BlindingSecr
 	if p.instruction, err = f.BuildInstruction(); err != nil {
 		return err
 	}
-	p.RequestID, p.KeyID, p.replacesID, p.objection = f.RequestID, f.KeyID, f.Replaces, f.CheckDate(now)
+	p.RequestID, p.KeyID, p.replacesID, p.objection = f.RequestID, f.KeyID, f.Replaces, cmp.Or(f.CheckDate(now), f.findObjection())
 	if violation := scheme.Check(&f.Payout); violation != nil {
 		p.objection = violation
 	}

@@ -245,3 +245,18 @@ func FuzzDecodePayouts(f *testing.F) {
 		}
 	})
 }
+
+func TestMissingValueIsSignedOnlyOnceItIsAccepted(t *testing.T) {
+	s, _ := startLogServer(t)
+	for value, payout := range map[string]string{"payout-None": formatPayout("payout-None"), "Null": formatPayout("a", `Jos\u00e9`, "Null"), "NOTPROVIDED": formatPayout("b", "BANKDEFF", "NOTPROVIDED")} {
+		for _, member := range []string{"", `"accept_values": ["other"], `, `"accept_values": "` + value + `", `, `"accept_values": [], "accept_values": ["` + value + `"], `} {
+			if problem := s.signPayouts("{" + member + payout[1:])[0].Err; problem == nil || problem.Code != client.CodeInvalidRequest || !strings.Contains(problem.Detail, "accept_values") {
+				t.Errorf("%s beside %q has the error %v, expected invalid_request with the override", value, member, problem)
+			}
+		}
+		accepted := s.requireReceipt(`{"accept_values": ["` + value + `"], ` + payout[1:])
+		if retried := s.requireReceipt(payout); !bytes.Equal(retried.Message, accepted.Message) {
+			t.Errorf("the retry has the message %s, expected %s", retried.Message, accepted.Message)
+		}
+	}
+}

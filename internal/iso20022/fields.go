@@ -24,6 +24,8 @@ type Transfer struct {
 	Err error
 
 	additionalReference, debtorCurrency, creditorCurrency string
+	// debtorBankCountry and creditorBankCountry are from the agents' postal addresses.
+	debtorBankCountry, creditorBankCountry string
 	// Only the writer sets the remaining fields.
 	instructionID, bankName, otherBankID string
 }
@@ -70,7 +72,10 @@ func listPartyFields(parent string, getName func(*Transfer) *string, getAddress 
 	}
 }
 
-const amountPath = "Amt/InstdAmt"
+const (
+	amountPath    = "Amt/InstdAmt"
+	referencePath = "RmtInf/Ustrd"
+)
 
 var (
 	instrumentCodeSyntax = regexp.MustCompile(`^[A-Z\d]{3,4}$`)
@@ -115,7 +120,7 @@ var transactionFields = slices.Concat(
 		{path: "CdtrAcct/Ccy", getText: func(t *Transfer) *string { return &t.creditorCurrency }},
 		{path: "UltmtCdtr/Nm", getText: func(t *Transfer) *string { return &t.UltimateBeneficiary }},
 		{path: "Purp/Cd", getText: func(t *Transfer) *string { return &t.Purpose }},
-		{path: "RmtInf/Ustrd", getText: func(t *Transfer) *string { return &t.Reference }},
+		{path: referencePath, getText: func(t *Transfer) *string { return &t.Reference }},
 	},
 	listChoices("RmtInf/Strd/CdtrRefInf/Tp/CdOrPrtry/Cd", "RmtInf/Strd/CdtrRefInf/Tp/CdOrPrtry/Prtry", "a document type code, such as SCOR", referenceCodeSyntax.MatchString,
 		func(t *Transfer) *string { return &t.CreditorReferenceType }),

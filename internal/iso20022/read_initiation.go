@@ -9,7 +9,9 @@ import (
 	"regexp"
 	"slices"
 
+	"github.com/purlane/custody/internal/account"
 	"github.com/purlane/custody/internal/scheme"
+	"github.com/purlane/custody/receipt"
 )
 
 // maxUnsignedElements bounds the memory for the paths that a file invents.
@@ -109,6 +111,11 @@ func (r *InitiationReader) addElement(e element) error {
 	} else if isInPayment {
 		e.path, target = path, &r.payment
 	}
+	if target != nil && string(e.path) == "DbtrAgt/FinInstnId/PstlAdr/Ctry" {
+		target.debtorBankCountry = e.text
+	} else if target != nil && string(e.path) == "CdtrAgt/FinInstnId/PstlAdr/Ctry" {
+		target.creditorBankCountry = e.text
+	}
 	fields := fieldsByPath[string(e.path)]
 	switch {
 	case fields == nil || target == nil:
@@ -135,6 +142,14 @@ func (t *Transfer) setField(fields []field, e element) error {
 	f := &fields[0]
 	if f.hasValue != nil && !f.hasValue(e.text) {
 		return fmt.Errorf("%s is %.64q, expected %s", e.path, e.text, f.description)
+	}
+	// A line that repeats the whole text adds nothing. The size check keeps the joining linear.
+	if f.path == referencePath && t.Reference != "" && t.Reference != e.text {
+		if len(t.Reference) > receipt.MaxInstructionSize {
+			return fmt.Errorf("the lines of %s have more than %d bytes", e.path, receipt.MaxInstructionSize)
+		}
+		t.Reference += " " + e.text
+		return nil
 	}
 	if f.path == amountPath {
 		if err := setOnce(&t.Currency, e.path, e.currency); err != nil {
@@ -207,6 +222,13 @@ func (t *Transfer) completePayout() error {
 	if isIBAN(t.DebtorAccount) {
 		t.DebtorBankCode, t.DebtorClearingSystem = "", ""
 	}
+	if t.BankCode != "" && t.ClearingSystem == "" && isIBAN(t.Account) {
+		t.BankCode = "" // The IBAN names the bank.
+	}
+	if err := cmp.Or(inferClearingSystem(&t.DebtorClearingSystem, "DbtrAgt", t.DebtorBankCode, t.debtorBankCountry, t.ExecutingBank),
+		inferClearingSystem(&t.ClearingSystem, "CdtrAgt", t.BankCode, t.creditorBankCountry, t.BIC)); err != nil {
+		return err
+	}
 	if t.RequestID == "" || t.RequestID == NotProvided {
 		return fmt.Errorf("PmtId/EndToEndId is %q, but it is the request ID, so each payout needs its own", t.RequestID)
 	}
@@ -222,4 +244,16 @@ func (t *Transfer) completePayout() error {
 		return nil
 	}
 	return setOnce(&t.Reference, []byte("RmtInf/Strd/AddtlRmtInf"), t.additionalReference)
+}
+
+// inferClearingSystem sets an empty *system from the country of the bank that has code. The schema makes ClrSysId optional.
+func inferClearingSystem(system *string, agent, code, country, bic string) error {
+	if code == "" || *system != "" {
+		return nil
+	}
+	*system = string(account.FindNationalSystem(country, bic))
+	if *system == "" {
+		return fmt.Errorf("%s/FinInstnId/ClrSysMmbId has the bank code %.40q without ClrSysId, and neither the bank's BIC nor its PstlAdr/Ctry tells its kind; export ClrSysId/Cd", agent, code)
+	}
+	return nil
 }

@@ -16,6 +16,7 @@ var (
 	splitNumberSyntax = regexp.MustCompile(`^\D*\d+(\D\d{3})*,\d`)
 	// threePartNumberSyntax matches the start of a date or a sort code, which continues no amount.
 	threePartNumberSyntax = regexp.MustCompile(`^\d+[./-]\w+[./-]\d`)
+	namePartSyntax        = regexp.MustCompile(`^\p{Lu}[\pL\pM .'-]*$`)
 	// paddedGroupSyntax matches a number of a fixed width whose separator may group thousands.
 	paddedGroupSyntax = regexp.MustCompile(`^[^\d.,]*(\. *)?0+\d{1,3}[.,]\d{3}\D*$`)
 )
@@ -38,7 +39,7 @@ func (v *validator) findOtherReadings(r *checkedRow) {
 	}
 	for i, c := range slices.Backward(v.columns) {
 		left, right := r.record[i], r.record[i+1]
-		if left.isQuoted || right.isQuoted || left.text == "" || right.text == "" || hasOtherReading && c.position > lastRelevantPosition && !right.followsSpace {
+		if left.isQuoted || right.isQuoted || left.text == "" || right.text == "" || hasOtherReading && c.position > lastRelevantPosition && !slices.Contains(c.fields, fieldBeneficiary) {
 			continue
 		}
 		joined := left.text + string(v.separator) + right.text
@@ -56,8 +57,10 @@ func (v *validator) findOtherReadings(r *checkedRow) {
 		var err error
 		if (isSplitAmount || payout.Amount != r.payout.Amount) && len(v.options.ExpectedTotals) == 0 {
 			err = fmt.Errorf("%.40q may be one value, which changes the amount; state the file's total with --expect-total", joined)
-		} else if slices.Contains(c.fields, fieldBeneficiary) && v.separator == ',' && right.followsSpace && slices.ContainsFunc(r.record[1:len(v.columns)], recordCell.lacksSpace) {
-			joined = left.text + ", " + right.text
+		} else if slices.Contains(c.fields, fieldBeneficiary) && v.separator == ',' && mayContinueName(right, r.record[1:len(v.columns)]) {
+			if right.followsSpace {
+				joined = left.text + ", " + right.text
+			}
 			err = v.options.ApplyAcceptedValues(fmt.Errorf("%.40q may be one beneficiary", joined), joined)
 		}
 		if err != nil && (r.splitObjection == nil || isSplitAmount) {
@@ -67,6 +70,11 @@ func (v *validator) findOtherReadings(r *checkedRow) {
 	if !hasOtherReading {
 		v.hasSingleReading.Store(true)
 	}
+}
+
+// mayContinueName is true for a cell after a space that the other cells lack, and for words such as the second of "Smith,John".
+func mayContinueName(next recordCell, cells []recordCell) bool {
+	return next.followsSpace && slices.ContainsFunc(cells, recordCell.lacksSpace) || namePartSyntax.MatchString(next.text)
 }
 
 // checkPaddedAmount objects to an amount such as 001,250, which the parser reads with a decimal comma.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/purlane/custody/internal/account"
 	"github.com/purlane/custody/internal/payoutfile/lint"
+	"github.com/purlane/custody/internal/scheme"
 )
 
 const maxListedValues = 5
@@ -32,24 +33,29 @@ func (c *column) describeValues() string {
 	return quoteTexts(c.samples[:min(len(c.samples), maxListedValues)]...)
 }
 
-// proposeColumns returns the columns that evidently make up f, or nil. It never chooses among several candidates.
-func (l *layout) proposeColumns(f field) (columns []*column) {
-	named := l.findColumn(int(f))
-	for _, c := range l.columns {
-		isBankCode := f == fieldAccount && named != nil && c.hasBankCodes && c.valueCount > 0 &&
-			(named.valueCount == 0 || !account.IsIBAN(named.samples[0]) && !account.HasBankCode(named.samples[0], c.samples[0]))
-		isCandidate := named == nil && fieldHints[f] != "" && regexp.MustCompile(fieldHints[f]).MatchString(c.foldedName)
-		if c.isUnexplained() && (isBankCode || isCandidate) {
-			columns = append(columns, c)
-		}
+// proposeColumn returns the column that evidently holds f, or nil. It never chooses among several candidates.
+func (l *layout) proposeColumn(f field) *column {
+	if named := l.findColumn(int(f)); named != nil {
+		return named
 	}
-	if len(columns) > 1 {
-		columns = nil
+	candidates := slices.DeleteFunc(slices.Clone(l.columns), func(c *column) bool {
+		isHinted := fieldHints[f] != "" && regexp.MustCompile(fieldHints[f]).MatchString(c.foldedName)
+		isNamed := f >= fieldScheme && findField(c.name) == int(f)
+		return !c.isUnexplained() || !isHinted && !isNamed && (f != fieldBankCode || !l.completesAccount(c))
+	})
+	if len(candidates) != 1 {
+		return nil
 	}
-	if named != nil {
-		columns = append(columns, named)
+	return candidates[0]
+}
+
+// completesAccount reports whether c has national bank codes that the column of the accounts lacks.
+func (l *layout) completesAccount(c *column) bool {
+	accounts := l.findColumn(int(fieldAccount))
+	if accounts == nil || !c.hasBankCodes || c.valueCount == 0 || findField(c.name) == int(fieldBIC) {
+		return false
 	}
-	return columns
+	return accounts.valueCount == 0 || !account.IsIBAN(accounts.samples[0]) && !account.HasBankCode(accounts.samples[0], c.samples[0])
 }
 
 // addDraft appends a profile for the file to err, unless the user gave one. The draft does not load
@@ -60,14 +66,21 @@ func (l *layout) addDraft(err error) error {
 	}
 	var fields, requirements strings.Builder
 	var ignored, listedKeys []string
-	for f := range l.profile.fieldCount {
-		var names []string
-		for _, c := range l.proposeColumns(f) {
-			names, listedKeys = append(names, "{"+strings.NewReplacer("{", "", "}", "").Replace(c.name)+"}"), append(listedKeys, simplifyName(c.name))
-		}
-		switch {
-		case len(names) > 0:
-			fmt.Fprintf(&fields, "%s = %s\n", fieldNames[f], quoteTexts(strings.Join(names, " ")))
+	hasBankCode := l.proposeColumn(fieldBankCode) != nil
+	for f := range fieldCount {
+		switch c := l.proposeColumn(f); {
+		case c != nil && (f != fieldScheme || l.profile.isPrivate() || c.valueCount > 0):
+			listedKeys = append(listedKeys, simplifyName(c.name))
+			fmt.Fprintf(&fields, "%s = %s\n", fieldNames[f], quoteTexts("{"+strings.NewReplacer("{", "", "}", "").Replace(c.name)+"}"))
+		case f == fieldScheme:
+			// A blank scheme would load, and show every payee to the parties.
+			proposed := scheme.SEPA
+			if hasBankCode {
+				proposed = scheme.General
+			}
+			fmt.Fprintf(&fields, "scheme = %q # sepa for euro transfers, general for others; it hides the payees, so remove it only for rows that were signed without one\n", proposed)
+		case f == fieldClearingSystem && hasBankCode:
+			fields.WriteString("clearing_system = \"\" # the kind of bank_code, such as GBDSC, USABA, AUBSB or DEBLZ\n")
 		case f == fieldRequestID:
 			fields.WriteString("request_id = \"\" # the column with each payout's own permanent ID; a file without request IDs cannot be signed\n")
 		case f <= fieldExecutingBank || f.isRequiredByScheme():

@@ -62,6 +62,27 @@ func TestInitiationGivesTheRecordsOfItsCSV(t *testing.T) {
 	}
 }
 
+func TestOptionalFormsOfAnInitiationAreRead(t *testing.T) {
+	payNationalAccount := func(bank string) string {
+		return editInitiation("<Cd>SEPA", "<Cd>NURG", "<IBAN>"+isotest.CreditorIBAN+"</IBAN>", "<Othr><Id>4477120983</Id></Othr>", "<Cdtr>", "<CdtrAgt><FinInstnId>"+bank+"</FinInstnId></CdtrAgt><Cdtr>")
+	}
+	const code = "<ClrSysMmbId><MmbId>121000248</MmbId></ClrSysMmbId>"
+	for text, expected := range map[string]string{
+		editInitiation("</Ustrd>", "</Ustrd><Ustrd>and peas</Ustrd>"):                          `"reference":"Fish & chips and peas"`,
+		editInitiation("<Cdtr>", "<CdtrAgt><FinInstnId>"+code+"</FinInstnId></CdtrAgt><Cdtr>"): `"amount":"12.50","beneficiary"`,
+		payNationalAccount(code + "<PstlAdr><Ctry>US</Ctry></PstlAdr>"):                        `"clearing_system":"USABA"`,
+		payNationalAccount("<BICFI>BANKUS33</BICFI>" + code):                                   `"clearing_system":"USABA"`,
+	} {
+		if records, _, err := readForSigning(t, text, ReadOptions{KeyID: "k"}); err != nil || !strings.Contains(records[0], expected) {
+			t.Errorf("records are %q and the error is %v, expected %s", records, err, expected)
+		}
+	}
+	for _, bank := range []string{code, "<BICFI>BANKGB2L</BICFI>" + code + "<PstlAdr><Ctry>US</Ctry></PstlAdr>"} {
+		_, _, err := readForSigning(t, payNationalAccount(bank), ReadOptions{KeyID: "k"})
+		assert.CheckErrorText(t, err, "export ClrSysId/Cd")
+	}
+}
+
 func TestInitiationIsRefusedWithItsCause(t *testing.T) {
 	for expected, text := range map[string]string{
 		`GrpHdr/NbOfTxs is "3"`:                      editInitiation("<NbOfTxs>2", "<NbOfTxs>3"),
@@ -76,7 +97,7 @@ func TestInitiationIsRefusedWithItsCause(t *testing.T) {
 		"has 3 decimals":                             editInitiation("12.50", "12.505", "1012.5", "1012.505"),
 		"field currency: value is empty":             editInitiation(` Ccy="EUR"`, ""),
 		"attribute Ccy twice":                        editInitiation(`Ccy="EUR"`, `Ccy="EUR" Ccy="USD"`),
-		"an earlier element gives the same field":    editInitiation("</Ustrd>", "</Ustrd><Ustrd>more</Ustrd>"),
+		"an earlier element gives the same field":    editInitiation("</Nm></Cdtr>", "</Nm><Nm>more</Nm></Cdtr>"),
 		`SvcLvl/Cd is "URGP"`:                        editInitiation("<Amt>", "<PmtTpInf><SvcLvl><Cd>URGP</Cd></SvcLvl></PmtTpInf><Amt>"),
 		"follows a transaction":                      editInitiation("</PmtInf>", "<UltmtDbtr><Nm>X</Nm></UltmtDbtr></PmtInf>"),
 		"element IntrmyAgt1 would not be signed":     editInitiation("<Cdtr>", "<IntrmyAgt1><FinInstnId><BICFI>HERAGB80</BICFI></FinInstnId></IntrmyAgt1><Cdtr>"),

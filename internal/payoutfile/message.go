@@ -54,7 +54,12 @@ var fieldNames = func() [fieldCount]string {
 	return [fieldCount]string(append([]string{"request_id", "key_id", "amount", "currency", "beneficiary", "reference", "account", "executing_bank", "pay_by", "replaces"}, details[:]...))
 }()
 
-var fieldExecutionDate = field(slices.Index(fieldNames[:], "execution_date"))
+var (
+	fieldExecutionDate  = field(slices.Index(fieldNames[:], "execution_date"))
+	fieldBIC            = field(slices.Index(fieldNames[:], "bic"))
+	fieldBankCode       = field(slices.Index(fieldNames[:], "bank_code"))
+	fieldClearingSystem = field(slices.Index(fieldNames[:], "clearing_system"))
+)
 
 // fieldsByName is keyed by the result of lint.FoldName.
 var fieldsByName = func() map[string]field {
@@ -105,6 +110,9 @@ func (l *layout) parsePayout(r *row, amounts *amountParser) (parsed receipt.Payo
 		Account: values[fieldAccount], ExecutingBank: values[fieldExecutingBank], PayBy: values[fieldPayBy], Replaces: values[fieldReplaces],
 	}
 	if l.profile.isPrivate() {
+		if values[fieldBankCode] == "" && len(l.profile.fields[fieldClearingSystem].columns) == 0 {
+			values[fieldClearingSystem] = "" // A constant is the kind of the codes that some rows have.
+		}
 		setDetails(&parsed, &values)
 	}
 	if c := l.getOnlyColumn(r, fieldAccount); errs[fieldAccount] == nil && parsed.Account != "" && c.hasAccounts && strings.Contains(c.foldedName, "iban") && !account.IsIBAN(parsed.Account) {

@@ -21,10 +21,18 @@ func (v *validator) addObjection(r *checkedRow, f field, value string, err error
 // findObjections makes the checks of a valid row that need no other row.
 func (v *validator) findObjections(r *checkedRow) {
 	payout := &r.payout
+	isIDJudged := false
 	for _, index := range v.profile.fields[fieldRequestID].columns {
 		// A profile's prefix must not hide a damaged cell. A valid ID has no empty one.
 		part, _ := normalizeText(strings.TrimFunc(r.cells[index].value, isPadding))
-		v.addObjection(r, fieldRequestID, part, lint.CheckRequestID(part))
+		err := lint.CheckRequestID(part)
+		v.addObjection(r, fieldRequestID, part, err)
+		isIDJudged = isIDJudged || err != nil
+	}
+	for _, objection := range lint.ListObjections(payout) {
+		if f := fieldsByName[lint.FoldName(objection.Field)]; f != fieldRequestID || !isIDJudged {
+			v.addObjection(r, f, objection.Value, objection.Cause)
+		}
 	}
 	if payout.Scheme != "" {
 		v.checkInstruction(r)

@@ -63,3 +63,11 @@ func (v *validator) checkInstruction(r *checkedRow) {
 		}
 	}
 }
+
+// DescribeDisclosure returns a line that says that the parties see the file's payees, or "" for private payouts.
+func (s *Summary) DescribeDisclosure() string {
+	if s.layout.profile.isPrivate() {
+		return ""
+	}
+	return "The rows have no scheme, so once they are signed, all parties keep their payees and accounts for ever\n"
+}

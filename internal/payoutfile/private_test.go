@@ -85,3 +85,24 @@ func TestHashDecidesNothingAboutThePayee(t *testing.T) {
 		}
 	}
 }
+
+func TestSharedChecksObjectToAFileButLeaveItReadable(t *testing.T) {
+	for _, change := range [][2]string{{`"p""1"`, "False"}, {"José", "False"}, {"José", "JosÃ©"}, {"BANKDEFF", "NOTPROVIDED"}} {
+		text := privateHeader + strings.NewReplacer(change[0], change[1], "SEPA", "general").Replace(privateRow)
+		_, summary, err := readWithOptions(t, text, ReadOptions{IsSigning: true})
+		assert.RequireNoError(t, err)
+		assert.CheckErrorText(t, summary.Objections, "--accept-value=\""+change[1])
+		_, _, err = readForSigning(t, text, ReadOptions{AcceptedValues: change[1:]})
+		assert.RequireNoError(t, err)
+	}
+}
+
+func TestSummarySaysWhenThePartiesSeeThePayees(t *testing.T) {
+	for text, isDisclosed := range map[string]bool{privateHeader + privateRow: false, header + "a,k,1,EUR,A,\n": true} {
+		_, summary, err := readForSigning(t, text, ReadOptions{})
+		assert.RequireNoError(t, err)
+		if line := summary.DescribeDisclosure(); (line != "") != isDisclosed {
+			t.Errorf("%q has the disclosure %q", text, line)
+		}
+	}
+}

@@ -177,13 +177,18 @@ func (t *template) isOneColumn() bool {
 // checkRequestID refuses an ID that is made up of the payment itself. It would change when a payee or an
 // amount is corrected, which pays twice, and would repeat in the next file, which pays nothing.
 func (p *Profile) checkRequestID() error {
+	var conflict string
 	for _, index := range p.fields[fieldRequestID].columns {
-		if !slices.ContainsFunc(p.listFields(index), func(f field) bool { return f != fieldRequestID && f != fieldReference }) {
+		others := slices.DeleteFunc(p.listFields(index), func(f field) bool {
+			return slices.Contains([]string{"request_id", "reference", "end_to_end_id", "creditor_reference"}, fieldNames[f])
+		})
+		if len(others) == 0 {
 			return nil
 		}
+		conflict = fmt.Sprintf(", but fields.%s uses %.64q too", fieldNames[others[0]], p.columns[index].name)
 	}
-	return errors.New("fields.request_id must name a column that holds each payout's own permanent ID, and no amount or payee; " +
-		"a file without request IDs cannot be signed, since only the ID keeps a payout from being paid twice")
+	return fmt.Errorf("fields.request_id must name a column that holds each payout's own permanent ID, and no amount or payee%s; "+
+		"a file without request IDs cannot be signed, since only the ID keeps a payout from being paid twice", conflict)
 }
 
 // listFields returns the fields that use the column at index.

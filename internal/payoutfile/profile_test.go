@@ -148,7 +148,8 @@ func TestDraftNeedsTheUsersDecisionsAndThenReadsTheFile(t *testing.T) {
 	for _, decision := range [][2]string{
 		{`request_id = ""`, `request_id = "{Bill no}"`}, {`"Bill no" = []`, ""}, {`key_id = ""`, `key_id = "k"`}, {`currency = ""`, `currency = "GBP"`},
 		{`"Status" = []`, `"Status" = ["Not Paid"]`}, {`"amountCurrency" = []`, `"amountCurrency" = ["source"]`}, {`"Kód" = []`, `"Kód" = ["0800"]`},
-		{`"Kind \"A\"" = []`, `"Kind \"A\"" = ["goods"]`},
+		{`"Kind \"A\"" = []`, `"Kind \"A\"" = ["goods"]`}, {`clearing_system = ""`, `clearing_system = "GBDSC"`},
+		{`executing_bank = ""`, `executing_bank = "BANKGB2L"`}, {`debtor_name = ""`, `debtor_name = "Purlane"`}, {`debtor_account = ""`, `debtor_account = "GB29NWBK60161331926819"`},
 	} {
 		if _, err := ReadProfile(strings.NewReader(draft)); err == nil || !strings.Contains(draft, decision[0]) {
 			t.Fatalf("the draft loads or lacks %s:\n%s", decision[0], draft)
@@ -156,15 +157,17 @@ func TestDraftNeedsTheUsersDecisionsAndThenReadsTheFile(t *testing.T) {
 		draft = strings.Replace(draft, decision[0], decision[1], 1)
 	}
 	messages, err := readWithProfile(t, draft, text)
-	if expected := `{"account":"200000 40118822","amount":"12.50","beneficiary":"Ida Marsh","currency":"GBP","key_id":"k","reference":"May","request_id":"b-1",`; err != nil || !strings.HasPrefix(messages[0], expected) {
-		t.Errorf("messages are %q and the error is %v, expected %s", messages, err, expected)
+	assert.RequireNoError(t, err)
+	if expected := `{"account":"40118822","amount":"12.50","bank_code":"200000","beneficiary":"Ida Marsh","clearing_system":"GBDSC",`; !strings.HasPrefix(messages[0], expected) || !receipt.IsPrivate([]byte(messages[0])) {
+		t.Errorf("messages are %q, expected a private payout that starts with %s", messages, expected)
 	}
 }
 
-func TestDraftForAnUnknownColumnKeepsTheMessages(t *testing.T) {
+func TestDraftWithoutItsSchemeKeepsTheMessages(t *testing.T) {
 	for _, text := range []string{formatFile("Category", "Food"), jsonRowStart + `"request_id":"a","Category":"Food"}`} {
 		expected, _, _ := readMessages(t, text, "Category")
-		if messages, err := readWithProfile(t, strings.Replace(getDraft(t, text), `"Category" = []`, `"Category" = ["Food"]`, 1), text); err != nil || !slices.Equal(messages, expected) {
+		profile := strings.NewReplacer(`"Category" = []`, `"Category" = ["Food"]`, "\nscheme", "\n# scheme").Replace(getDraft(t, text))
+		if messages, err := readWithProfile(t, profile, text); err != nil || !slices.Equal(messages, expected) {
 			t.Errorf("messages are %q and the error is %v, expected %q", messages, err, expected)
 		}
 	}
@@ -188,6 +191,33 @@ func TestDraftDecidesNothingThatBearsOnThePayment(t *testing.T) {
 	}
 }
 
+const privateProfileText = `version = 1
+[fields]
+request_id = "bills-{ID}"
+end_to_end_id = "{ID}"
+key_id = "k"
+amount = "1"
+currency = "GBP"
+beneficiary = "{Name}"
+account = "{IBAN} | {Number}"
+bank_code = "{Sort code}"
+clearing_system = "GBDSC"
+scheme = "general"
+executing_bank = "BANKGB2L"
+debtor_name = "Purlane"
+debtor_account = "GB29NWBK60161331926819"
+`
+
+func TestPrivateProfileReadsIBANsBesideNationalAccounts(t *testing.T) {
+	messages, err := readWithProfile(t, privateProfileText, "ID,Name,IBAN,Sort code,Number\nT-1,A,"+germanIBAN+",,\nT-2,B,,200000,40118822\n")
+	assert.RequireNoError(t, err)
+	if strings.Contains(messages[0], "GBDSC") || !strings.Contains(messages[1], "GBDSC") || !strings.Contains(messages[1], `"end_to_end_id":"T-2"`) {
+		t.Errorf("messages are %q, expected a clearing system only beside the bank code, and the end-to-end ID", messages)
+	}
+	_, err = ReadProfile(strings.NewReader(strings.Replace(privateProfileText, "{Name}", "{ID}", 1)))
+	assert.CheckErrorText(t, err, `fields.beneficiary uses "ID" too`)
+}
+
 func TestAccountIsTheFirstCompleteAlternative(t *testing.T) {
 	const profile = "version=1\n[fields]\nrequest_id='{ID}'\nkey_id='k'\namount='1'\ncurrency='EUR'\nbeneficiary='A'\naccount='{IBAN} | {Sort code} {Number} | {BIC} {Number}'"
 	const names, uuid = "ID,IBAN,Sort code,BIC,Number\n", "de1a7c1e-52bb-4d8a-a1c7-9e2d4b60f5e8"
@@ -208,6 +238,14 @@ func TestAccountIsTheFirstCompleteAlternative(t *testing.T) {
 func TestAmbiguousLineNamesTheSplitAmount(t *testing.T) {
 	_, _, err := readForSigning(t, "request_id,key_id,currency,beneficiary,amount,reference,\na,k,EUR,A,12,50,\n", ReadOptions{})
 	assert.CheckErrorText(t, err, `"12,50" may be one value`)
+}
+
+func TestNameThatMayBeSplitAtACommaIsNotSigned(t *testing.T) {
+	text := strings.Replace(header, "\n", ",\n", 1) + "a,k,1.00,EUR,Smith,John,\n"
+	_, _, err := readForSigning(t, text, ReadOptions{})
+	assert.CheckErrorText(t, err, `"Smith,John" may be one beneficiary`)
+	_, _, err = readForSigning(t, text, ReadOptions{AcceptedValues: []string{"Smith,John"}})
+	assert.RequireNoError(t, err)
 }
 
 // A profile that loads gives each row a normalized payout message, and every draft is valid TOML.

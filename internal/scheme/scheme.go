@@ -243,7 +243,7 @@ func (c *checker) checkGeneral() {
 	c.checkBankCode("", c.BankCode, c.ClearingSystem)
 	c.checkBankCode("debtor_", c.DebtorBankCode, c.DebtorClearingSystem)
 	if c.BankCode == "" && c.BIC == "" && !account.IsIBAN(c.Account) {
-		c.addErrorf("bank_code", "value is empty, but an account that is no IBAN needs bank_code or bic")
+		c.addErrorf("bank_code", "value is empty, but an account that is no IBAN needs bank_code or bic, and account must then hold only the number")
 	}
 	if c.DebtorBankCode != "" && account.IsIBAN(c.DebtorAccount) {
 		c.addErrorf("debtor_bank_code", "debtor_account is an IBAN, which needs no bank code")

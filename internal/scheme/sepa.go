@@ -1,6 +1,7 @@
 package scheme
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"unicode"
@@ -29,6 +30,20 @@ const (
 
 // sepaCountries holds the IBAN country codes of the scheme's area.
 var sepaCountries = strings.Fields("AD AL AT BE BG CH CY CZ DE DK EE ES FI FR GB GI GR HR HU IE IS IT LI LT LU LV MC MD ME MK MT NL NO PL PT RO RS SE SI SK SM VA")
+
+// nonEEACountries holds those of sepaCountries that are outside the European Economic Area.
+var nonEEACountries = strings.Fields("AD AL CH GB GI MC MD ME MK RS SM VA")
+
+// CheckDebtorAddress returns an error if a SEPA payout needs the debtor's address, and lacks it. Check
+// does not apply this rule, because the debtor's bank may add the address from its own records.
+func CheckDebtorAddress(payout *receipt.Payout) error {
+	for _, iban := range [...]string{payout.DebtorAccount, payout.Account} {
+		if country := iban[:min(2, len(iban))]; payout.DebtorAddress == (receipt.Address{}) && slices.Contains(nonEEACountries, country) {
+			return fmt.Errorf("an IBAN of %s is outside the EEA, so SEPA needs the debtor's address; give debtor_town and debtor_country, unless the bank adds the address of %s", country, payout.DebtorAccount)
+		}
+	}
+	return nil
+}
 
 func isBasicCharacter(character rune) bool {
 	return 'a' <= character && character <= 'z' || 'A' <= character && character <= 'Z' || '0' <= character && character <= '9' ||

@@ -1,5 +1,5 @@
 // Package lint holds the word lists and patterns with which the reader of payout files recognizes
-// a value, a title or a column that is probably not what its author meant.
+// a value, a title or a column that is probably not what its author meant. The gateway shares ListObjections.
 //
 // No such list is complete, so none decides how a file is read, and none changes a value. A match
 // only refuses, and the user can override it with --accept-value. The lists are frozen: a new

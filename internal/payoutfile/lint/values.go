@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 	"unicode"
-
-	"github.com/purlane/custody/internal/account"
 )
 
 var (
@@ -17,6 +15,8 @@ var (
 	textGuardSyntax  = compileLazily(`^('[-+=@]?\d[\d .,/-]*|'[A-Z]{2}\d{2}[A-Z\d ]+|=".*")$`)
 	// nullMarkers are what databases, data frames and languages print for a missing value.
 	nullMarkers = []string{"null", `\n`, "nan", "nat", "na", "n/a", "none", "nil", "undefined", "-", "--", "–", "—", ".", "?"}
+	// markerLikeNames are common enough as names to be taken for them.
+	markerLikeNames = []string{"Na", "Nan", "Nat", "Nil"}
 
 	commentSyntax = compileLazily(`^(#|//|--|/\*|<!--|[;%!*~>]|((?i:rem)|-|\[.\])\s)|\s(#|//|--)(\s|$)`)
 	// lineCommentSyntax is narrower, since it applies to a first cell of free text.
@@ -26,7 +26,7 @@ var (
 	reformattedSyntax = compileLazily(`^\d+[.,]0*$|\d{3}\.0$|^\d{1,3}([,.' ]\d{2,3})*[,.' ]\d{3}([.,]\d+)?$|^\$ ?\d[\d,.]*$|^\d[\d,.]*%$|^\d+([.,]\d+)?[Ee][+-]\d\d?$|` +
 		`(^|[_ -])\d+\.0($|[_ -])|\d[.,]\d+[Ee]\+\d+|\b\d[Ee]\+\d\d\b|^(\d\d?-[A-Za-z]{3}(-\d\d)?|(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)-\d\d|[\d./-]+ 0?0:00(:00)?)$`)
 	// missingPartSyntax matches a marker of a missing value between the other parts of an ID.
-	missingPartSyntax = compileLazily(`(^|[^\pL\d])([Nn]ull|NULL|[Nn]one|NONE|(?i:undefined|notprovided))($|[^\pL\d])|<NA>|\\N\b|\[object Object\]|\(blank\)|#[¡¿]?[\p{Lu}/0_]+[!?]|#N/A|\bErr:\d{3}`)
+	missingPartSyntax = compileLazily(`(^|[^\pL\d])([Nn]ull|NULL|[Nn]one|NONE|false|False|FALSE|(?i:undefined|notprovided))($|[^\pL\d])|<NA>|\\N\b|\[object Object\]|\(blank\)|#[¡¿]?[\p{Lu}/0_]+[!?]|#N/A|\bErr:\d{3}`)
 	// shortMarkerSyntax matches the markers that random text has too often. A word after one makes it a name, such as nan-bakery.
 	shortMarkerSyntax = compileLazily(`(^|[^\pL\d])((nan|nil)($|[^\pL\d_ -]|[_ -]([^a-z]|[a-z]{0,3}($|[^a-z])))|(NaN|NaT)($|[^\pL\d])|NAN$)|[a-z\d](None|NULL)$`)
 	// base64Syntax matches at least 60 bits in either alphabet.
@@ -61,7 +61,7 @@ func isDigit(character byte) bool { return '0' <= character && character <= '9' 
 
 // isNullMarker is true for NULL, and for "None None" from two missing parts of a name.
 func isNullMarker(field, value string) bool {
-	isName := field == "beneficiary" && slices.Contains([]string{"Na", "Nan", "Nat", "Nil"}, value)
+	isName := field == "beneficiary" && slices.Contains(markerLikeNames, value)
 	isTyped := field == "reference" && (value == "none" || !strings.ContainsFunc(value, unicode.IsLetter) || strings.EqualFold(value, "n/a"))
 	for word := range strings.FieldsSeq(strings.ReplaceAll(value, "[object Object]", "undefined")) {
 		word = strings.Trim(word, "<>()[],")
@@ -93,24 +93,23 @@ func CheckRequestID(id string) error {
 	// The searches for single characters spare a usual ID the patterns, which would triple the time of validation.
 	mayBeComment := strings.ContainsAny(id[:1], "#/-<;%!*~>") || strings.Contains(id, " ")
 	mayBeReformatted := len(id) <= maxShortNumberLength || strings.ContainsAny(id, ".,' $%+")
-	isFiller := len(id) >= len("XXX") && strings.Trim(id, "0Xx{-}") == ""
 	switch {
 	case mayBeComment && commentSyntax().MatchString(id) && !isRandomToken(id) && !IsOrderNumber(id):
 		return fmt.Errorf("%q looks like a comment, but a payout file has none; delete the row if it is not to be paid", id)
 	case IsTotalsLabel(id) && !isRandomToken(id):
 		return fmt.Errorf("%q looks like the label of a totals row; delete the row, and state the totals with --expect-total", id)
-	case isFiller, account.IsPlaceholder(id):
-		cause = "marks a missing value"
 	case mayBeReformatted && reformattedSyntax().MatchString(id):
 		cause = "looks like a number or a date that a program has reformatted"
-	case strings.ContainsAny(id, "nN#[:") && (missingPartSyntax().MatchString(id) || shortMarkerSyntax().MatchString(id) && !isRandomToken(id)):
-		cause = "contains a program's marker of a missing value"
 	case strings.ContainsAny(id[:1]+id[len(id)-1:], "\"'`"):
 		cause = "starts or ends with a quote"
 	default:
-		return nil
+		return checkMissingID(id)
 	}
-	return fmt.Errorf("%q %s; export the original ID as text, but if the payout was ever sent under this one, first run `custody cancel --expected`, since a changed ID pays it twice", id, cause)
+	return newChangedIDError(id, cause)
+}
+
+func newChangedIDError(id, cause string) error {
+	return fmt.Errorf("%q %s; supply the original ID as text, but if the payout was ever sent under this one, first run `custody cancel --expected`, since a changed ID pays it twice", id, cause)
 }
 
 // CheckFirstCell refuses a row that a comment marker has disabled, whichever column comes first.

@@ -22,7 +22,7 @@ type Preparer interface {
 }
 
 // prepareRequests returns the messages that signRequests would log. It halves a body that is too large.
-func prepareRequests(ctx context.Context, signer Signer, requests []client.Request) ([]gatewayclient.Preparation, error) {
+func prepareRequests(ctx context.Context, options *Options, requests []client.Request) ([]gatewayclient.Preparation, error) {
 	if !receipt.IsPrivate(requests[0].Message) {
 		prepared := make([]gatewayclient.Preparation, len(requests))
 		for i, request := range requests {
@@ -30,19 +30,19 @@ func prepareRequests(ctx context.Context, signer Signer, requests []client.Reque
 		}
 		return prepared, nil
 	}
-	preparer, hasSecret := signer.(Preparer)
+	preparer, hasSecret := options.Signer.(Preparer)
 	if !hasSecret {
 		return nil, errNeedsGateway
 	}
-	prepared, err := preparer.PreparePayouts(ctx, requests)
+	prepared, err := preparer.PreparePayouts(ctx, options.addAcceptedValues(requests))
 	if err == nil || client.AsError(err).Code != client.CodeTooLarge || len(requests) == 1 {
 		return prepared, err
 	}
-	first, err := prepareRequests(ctx, signer, requests[:len(requests)/2])
+	first, err := prepareRequests(ctx, options, requests[:len(requests)/2])
 	if err != nil {
 		return nil, err
 	}
-	second, err := prepareRequests(ctx, signer, requests[len(requests)/2:])
+	second, err := prepareRequests(ctx, options, requests[len(requests)/2:])
 	return append(first, second...), err
 }
 
@@ -104,7 +104,7 @@ func writeRequestRows(ctx context.Context, options *Options, writer *approver.Re
 	}
 	var prepared []gatewayclient.Preparation
 	if err := retryCall(ctx, options.RetryTimeout, func() (err error) {
-		prepared, err = prepareRequests(ctx, options.Signer, requests)
+		prepared, err = prepareRequests(ctx, options, requests)
 		return err
 	}); err != nil {
 		return err
@@ -130,7 +130,7 @@ func (r *signingRun) attachApprovals(ctx context.Context, rows []*batchRow, requ
 	if len(r.options.Approvals) == 0 {
 		return nil
 	}
-	prepared, err := prepareRequests(ctx, r.options.Signer, requests)
+	prepared, err := prepareRequests(ctx, r.options, requests)
 	if err != nil {
 		return err
 	}

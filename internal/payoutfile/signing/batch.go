@@ -35,7 +35,9 @@ type batchRow struct {
 	// isChecked means that checkRow has finished. replaced is its result.
 	isChecked bool
 	replaced  *receipt.Receipt
-	// isWithheld means that the row is not logged, and is not sent because the file has objections.
+	// isUnlogged means that the row is not logged, and is not sent because the file has objections.
+	isUnlogged bool
+	// isWithheld means that the user keeps the row's receipt out of the output.
 	isWithheld bool
 	// isUncovered means that the run has approvals, and that none has the row.
 	isUncovered bool
@@ -43,7 +45,9 @@ type batchRow struct {
 	replacedErr error
 }
 
-func (r *batchRow) isAnswered() bool { return r.receipt != nil || r.refusal != nil || r.isWithheld }
+func (r *batchRow) isAnswered() bool {
+	return r.receipt != nil || r.refusal != nil || r.isUnlogged || r.isWithheld
+}
 
 // batch is consecutive rows that go to the signer together.
 type batch struct {

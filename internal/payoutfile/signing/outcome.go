@@ -14,7 +14,7 @@ type Outcome struct {
 	// SignedCount counts the receipts that this run received, and
 	// AlreadySignedCount those that it found in the output file.
 	SignedCount, AlreadySignedCount int
-	RefusedCount                    int
+	RefusedCount, WithheldCount     int
 	// UnknownCount counts the rows that this run may have logged, and UnsentCount
 	// those that it sent to no party.
 	UnknownCount, UnsentCount int
@@ -26,6 +26,8 @@ func (o *Outcome) countRow(row *batchRow) {
 	// Any other refusal leaves an earlier call for the row able to log it.
 	isPermanent := row.refusal != nil && (row.refusal.Code == client.CodeCancelled || row.refusal.Code == client.CodeRequestIDConflict)
 	switch {
+	case row.isWithheld:
+		o.WithheldCount++
 	case row.isAlreadySigned:
 		o.AlreadySignedCount++
 	case row.receipt != nil:
@@ -40,7 +42,11 @@ func (o *Outcome) countRow(row *batchRow) {
 }
 
 func (o Outcome) String() string {
-	return fmt.Sprintf("%d signed, %d already signed, %d refused, %d unknown, %d unsent", o.SignedCount, o.AlreadySignedCount, o.RefusedCount, o.UnknownCount, o.UnsentCount)
+	text := fmt.Sprintf("%d signed, %d already signed, %d refused, %d unknown, %d unsent", o.SignedCount, o.AlreadySignedCount, o.RefusedCount, o.UnknownCount, o.UnsentCount)
+	if o.WithheldCount > 0 {
+		text += fmt.Sprintf(", %d withheld", o.WithheldCount)
+	}
+	return text
 }
 
 // IncompleteError means that some rows got no receipt. Signing the same file
@@ -64,7 +70,7 @@ var refusalHints = []struct {
 }{
 	{client.CodeRequestIDConflict, "Do not give these rows new request IDs: each ID is logged with another payout or spelling, which may pay the same payee.\n" +
 		"`custody cancel --expected FILE REQUEST_ID` shows the difference. Then follow \"A request ID conflict\" in docs/runbook.md."},
-	{client.CodeCancelled, "These request IDs can never be signed. Remove each row that you have withdrawn or already reissued.\n" +
+	{client.CodeCancelled, "These request IDs can never be signed. Do nothing about a row that you have withdrawn or already reissued.\n" +
 		"To pay any other, get its proof with `custody cancel`, give it a new request_id, and leave its replaces as it is."},
 	{client.CodeApprovalRequired, "Keep the request IDs, and run this command with --request-approval REQUEST in place of --out.\n" +
 		"Have each approver run `custody approve-payouts` on REQUEST. Then sign the same file again, with one --approval for each approver."},

@@ -83,7 +83,7 @@ func (r *signingRun) checkRow(ctx context.Context, row *batchRow, payout *receip
 			return nil
 		case err == nil, problem.Code == client.CodeArchived:
 		case problem.Code == client.CodeNotFound && r.isLookupOnly:
-			row.isWithheld = true
+			row.isUnlogged = true
 			return nil
 		case problem.Code == client.CodeNotFound:
 			row.refusal = client.Errorf(client.CodeInvalidRequest, "%v", reason)

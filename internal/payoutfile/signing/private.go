@@ -3,10 +3,13 @@ package signing
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/payoutfile/lint"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -27,11 +30,32 @@ func (r *signingRun) signRequests(ctx context.Context, requests []client.Request
 	if !hasSecret {
 		return nil, errNeedsGateway
 	}
-	results, err := signer.SignPayouts(ctx, requests)
+	results, err := signer.SignPayouts(ctx, r.options.addAcceptedValues(requests))
 	if err != nil && client.AsError(err).Code == client.CodeUnknownRoute {
 		return nil, fmt.Errorf("the gateway is too old for a payout with a scheme: %w", err)
 	}
 	return results, err
+}
+
+// addAcceptedValues returns requests with the member accept_values in each record to which the gateway would object.
+// The reader has made the same checks, so such a row is sent only if the user has overridden them or if it is logged.
+func (o *Options) addAcceptedValues(requests []client.Request) []client.Request {
+	if len(o.AcceptedValues) == 0 {
+		return requests
+	}
+	requests = slices.Clone(requests)
+	for i, request := range requests {
+		payout, _ := receipt.ParseRecord(request.Message) // The reader has built it.
+		var values []string
+		for _, objection := range lint.ListObjections(&payout) {
+			values = append(values, objection.Value)
+		}
+		if values != nil {
+			encoded, _ := json.Marshal(values) // Strings always encode.
+			requests[i].Message = slices.Concat([]byte(`{"accept_values":`), encoded, []byte(","), request.Message[1:])
+		}
+	}
+	return requests
 }
 
 // FetchWholeReceipt returns the receipt of record with its instruction, or nil if the log has another

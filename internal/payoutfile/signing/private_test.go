@@ -2,9 +2,11 @@ package signing
 
 import (
 	"context"
+	"strings"
 	"testing"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/payoutfile"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/payoutcases"
@@ -54,4 +56,13 @@ func TestPrivateRowNeedsTheReceiptOfItsOwnInstruction(t *testing.T) {
 	f.Signer = new(mockGateway)
 	assert.RequireValue(SignFile(t.Context(), f.Options))
 	f.checkReceiptIDs(payoutcases.RequestID)
+}
+
+func TestAcceptedValueReachesTheGatewayOnlyWhereItIsNeeded(t *testing.T) {
+	options := Options{ReadOptions: payoutfile.ReadOptions{AcceptedValues: []string{"Null"}}}
+	named := strings.Replace(payoutcases.Record, "José", "Null", 1)
+	requests := options.addAcceptedValues([]client.Request{{Message: []byte(payoutcases.Record)}, {Message: []byte(named)}})
+	if string(requests[0].Message) != payoutcases.Record || string(requests[1].Message) != `{"accept_values":["Null"],`+named[1:] {
+		t.Errorf("the records are %s and %s", requests[0].Message, requests[1].Message)
+	}
 }

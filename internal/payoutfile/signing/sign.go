@@ -4,7 +4,7 @@
 // and repeats a call whose error is retryable, which is safe because a request ID signs at most one
 // message. The receipts go to a locked temporary file, which then replaces the output. That file
 // also gets the receipts of earlier runs, so a run can be repeated after any failure, and none
-// loses a receipt.
+// loses a receipt. It omits only the receipts that WithholdReceipt has moved out of it.
 package signing
 
 import (
@@ -64,7 +64,7 @@ type Options struct {
 	FetchGatewayPolicy func(context.Context) (*receipt.Policy, error)
 }
 
-// Result describes a run in which every row got a receipt.
+// Result describes a run in which every row got a receipt or is withheld.
 type Result struct {
 	*payoutfile.Summary
 	Outcome Outcome
@@ -92,10 +92,14 @@ func SignFile(ctx context.Context, options Options) (*Result, error) {
 	summary := rows.Summary
 	var refusal error
 	if summary.Objections == nil {
-		fmt.Fprintf(options.Progress, "Validated %d rows\n", summary.RowCount)
+		fmt.Fprintf(options.Progress, "Validated %d rows\n%s", summary.RowCount, summary.DescribeDisclosure())
 	} else {
 		fmt.Fprintf(options.Progress, "A check objects to the file, so no row will be logged. Looking up %d rows for the receipts of earlier runs; --dry-run lists the objections at once\n", summary.RowCount)
 		refusal = payoutfile.NewRefusal(options.InputPath, summary.Objections)
+	}
+	withheld, err := loadWithheldReceipts(pending.path)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("this run sent no row: %w", err), refusal)
 	}
 	output, err := openReceiptFile(pending, rows, options.Verifier)
 	if err != nil {
@@ -106,16 +110,17 @@ func SignFile(ctx context.Context, options Options) (*Result, error) {
 		return nil, errors.Join(fmt.Errorf("this run sent no row, and %s is unchanged: %w", pending.path, err), refusal)
 	}
 
-	run := &signingRun{options: &options, output: output, rowCount: summary.RowCount, isLookupOnly: summary.Objections != nil,
+	run := &signingRun{options: &options, output: output, withheld: withheld, rowCount: summary.RowCount, isLookupOnly: summary.Objections != nil,
 		progress: rate.Sometimes{Interval: progressInterval}, submitterIDs: map[string]bool{}}
 	err = run.signRows(ctx, rows)
-	if err == nil && run.result.countReceipts() > 0 {
+	finishedCount := run.result.countReceipts() + run.result.WithheldCount
+	if err == nil && finishedCount > 0 {
 		err = output.commitLines(options.Progress)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("receipts were not saved, although rows may be signed; signing the file again recovers them: %w", err)
 	}
-	if run.result.countReceipts() < summary.RowCount {
+	if finishedCount < summary.RowCount {
 		err = &run.result
 		if run.isLookupOnly {
 			err = errors.Join(run.describeLookups(), refusal)
@@ -131,6 +136,7 @@ func SignFile(ctx context.Context, options Options) (*Result, error) {
 type signingRun struct {
 	options  *Options
 	output   *receiptFile
+	withheld map[string]*receipt.Receipt
 	rowCount int
 	// isLookupOnly means that a row is sent only if its ID is logged.
 	isLookupOnly bool
@@ -181,7 +187,9 @@ func (r *signingRun) signRows(ctx context.Context, rows *payoutfile.File) error 
 		if err != nil {
 			return err
 		}
-		next.rows, nextBytes = append(next.rows, &batchRow{Row: row, oldLine: oldLine}), nextBytes+len(row.Message)
+		added := &batchRow{Row: row, oldLine: oldLine}
+		r.omitIfWithheld(added)
+		next.rows, nextBytes = append(next.rows, added), nextBytes+len(row.Message)
 		if len(next.rows) < maxBatchRows && nextBytes < maxBatchBytes {
 			continue
 		}
@@ -216,6 +224,9 @@ func (r *signingRun) writeBatch(b *batch) error {
 	}
 	for _, row := range b.rows {
 		r.result.countRow(row)
+		if row.isWithheld {
+			fmt.Fprintf(r.options.Progress, "The receipt of line %d, request_id %q, is withheld\n", row.Line, row.RequestID)
+		}
 		if row.receipt != nil {
 			if err := r.recordSubmitter(row.receipt); err != nil {
 				return err

@@ -1,0 +1,74 @@
+package lint
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/payoutcases"
+)
+
+// listObjectedFields applies settings, which are pairs such as "bic=BANKDEFF", to a valid SEPA payout.
+func listObjectedFields(settings ...string) string {
+	payout := assert.RequireValue(receipt.ParseRecord([]byte(payoutcases.Record)))
+	for _, setting := range settings {
+		if name, value, _ := strings.Cut(setting, "="); name == "currency" {
+			payout.Amount.Currency = receipt.Currency([]byte(value))
+		} else {
+			*payout.FindField([]byte(name)) = value
+		}
+	}
+	var fields []string
+	for _, objection := range ListObjections(&payout) {
+		fields = append(fields, objection.Field)
+	}
+	return strings.Join(fields, " ")
+}
+
+func checkValues(t *testing.T, field string, objected, permitted []string, settings ...string) {
+	t.Helper()
+	for expected, values := range map[string][]string{field: objected, "": permitted} {
+		for _, value := range values {
+			if fields := listObjectedFields(append([]string{field + "=" + value}, settings...)...); fields != expected {
+				t.Errorf("%s is %q beside %q: the objections concern %q, expected %q", field, value, settings, fields, expected)
+			}
+		}
+	}
+}
+
+func TestMissingValueIsNoIDBankOrPayee(t *testing.T) {
+	checkValues(t, "request_id",
+		[]string{"False", "false", "None", "payout-None", "INV/False/1", "po_undefined", "po-<nil>", "po-[object Object]", "po-NaN", "payout-", "po:", "po-" + nilUUID, "000"},
+		[]string{"payout-1", "falsetto-7", "nan-bakery-1", "1.5", "total", "po-1-", "kXq_Zr-bTwYhLpAaRnQvE-", "0f8fad5b-d9cb-469f-a165-70867728950e"})
+	for _, field := range []string{"beneficiary", "executing_bank", "debtor_name", "beneficiary_ultimate_name", "debtor_ultimate_name"} {
+		checkValues(t, field,
+			[]string{"False", "undefined", "Null", "None None", "False undefined", "NOTPROVIDED", "NOTAVAIL", "Not provided", "N/A", "[object Object]"},
+			[]string{"Christopher Null", "Nan", "Citibank N.A.", "False Creek Ltd", "BANKDEFF", "山田"})
+	}
+}
+
+func TestTextThatWasDecodedTwiceIsNotSigned(t *testing.T) {
+	for _, field := range []string{"beneficiary", "reference"} {
+		checkValues(t, field, []string{"BÃ¤ckerei MÃ¼ller", "Oâ€™Neill", "Ð˜Ð²Ð°Ð½"}, []string{"Bäckerei Müller", "NESTLÉ®", "CAFÉ’S", "SÃO PAULO", "VÝŠKA", "Иван"})
+	}
+}
+
+func TestAccountNumberContainsNoBankCode(t *testing.T) {
+	objected, permitted := []string{"20-00-00 40118822", "200000 40118822", "40-12-76 40118822"}, []string{"40118822", "4011 8822", "GB29NWBK60161331926819"}
+	checkValues(t, "account", append([]string{"20000040118822", "40118822/200000"}, objected...), permitted, "scheme=general", "bank_code=200000", "clearing_system=GBDSC")
+	checkValues(t, "account", objected, permitted, "scheme=general", "currency=GBP", "bic=BANKGB2L")
+	checkValues(t, "debtor_account", []string{"200000/40118822"}, []string{"40118822"}, "scheme=general", "debtor_bank_code=200000", "debtor_clearing_system=GBDSC")
+	checkValues(t, "account", nil, objected, "scheme=", "currency=GBP")
+}
+
+func TestSEPAPayoutOutsideTheEEANeedsTheDebtorsAddress(t *testing.T) {
+	const swissIBAN = "CH9300762011623852957"
+	for _, field := range []string{"account", "debtor_account"} {
+		if fields := listObjectedFields(field + "=" + swissIBAN); fields != "debtor_account" {
+			t.Errorf("the objections to a Swiss %s concern %q, expected debtor_account", field, fields)
+		}
+		checkValues(t, field, nil, []string{swissIBAN}, "debtor_town=Berlin", "debtor_country=DE")
+		checkValues(t, field, nil, []string{"NO9386011117947"})
+	}
+}
