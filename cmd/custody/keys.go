@@ -59,7 +59,7 @@ func (c *listKeysCommand) Run(ctx context.Context, parent *keysCommand) error {
 	output := bufio.NewWriter(os.Stdout)
 	printer := &keyPrinter{output: output, usesJSON: c.JSON}
 	if isNamespace {
-		err = listDerivedKeys(ctx, log, target.Checkpoint.Size, prefix, printer)
+		err = listDerivedKeys(ctx, log, target.Checkpoint.Checkpoint, prefix, printer)
 	} else {
 		err = listIndependentKeys(ctx, log, target.Checkpoint.Checkpoint, printer)
 	}
@@ -80,12 +80,12 @@ func listIndependentKeys(ctx context.Context, log *logclient.Client, checkpoint 
 	return printer.printKeys(keys)
 }
 
-func listDerivedKeys(ctx context.Context, log *logclient.Client, size uint64, prefix string, printer *keyPrinter) error {
+func listDerivedKeys(ctx context.Context, log *logclient.Client, checkpoint receipt.Checkpoint, prefix string, printer *keyPrinter) error {
 	namespace, err := log.FetchNamespace(ctx, prefix)
 	if err != nil {
 		return err
 	}
-	return log.VisitDerivedKeys(ctx, size, namespace, printer.printKeys)
+	return log.VisitDerivedKeys(ctx, checkpoint, namespace, printer.printKeys)
 }
 
 // keyPrinter aligns each call's rows by themselves, so that it holds no earlier ones.

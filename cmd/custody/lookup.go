@@ -89,7 +89,7 @@ func lookUpRequestID(ctx context.Context, policy *receipt.Policy, requestID stri
 		return nil, err
 	}
 	defer log.Close()
-	owner, absentAt, err := log.ProveRequestID(ctx, requestID, state.Checkpoint.Size)
+	owner, absentAt, err := log.ProveRequestID(ctx, requestID, state.Checkpoint.Checkpoint)
 	if err != nil {
 		return nil, err
 	}
@@ -97,6 +97,11 @@ func lookUpRequestID(ctx context.Context, policy *receipt.Policy, requestID stri
 	if owner == nil {
 		result.AbsentAt = state.Policy.ListNames(absentAt)
 		return result, nil
+	}
+	if state.RulesVersion >= protocol.BlockVersion5 {
+		if err := checkCoversAllSpellings(ctx, log, owner, state.Checkpoint.Checkpoint); err != nil {
+			return nil, err
+		}
 	}
 	result.Status, result.loggedID = statusLogged, &loggedID{Entry: owner.Entry, Proof: owner.Proof}
 	entry, err := receipt.ParseRequestEntry(owner.Entry)
@@ -112,6 +117,20 @@ func lookUpRequestID(ctx context.Context, policy *receipt.Policy, requestID stri
 		result.LoggedRequestID = string(entry.RequestID)
 	}
 	return result, nil
+}
+
+// checkCoversAllSpellings fails for a cancellation from before block version 5 that a request in the canonical spelling does not find.
+func checkCoversAllSpellings(ctx context.Context, log *logclient.Client, owner *logclient.ProvenEntry, checkpoint receipt.Checkpoint) error {
+	loggedID := string(receipt.ParseRequestID(owner.Entry))
+	canonicalID := receipt.CanonicalizeRequestID(loggedID)
+	if owner.Entry[0] != receipt.TypeCancellation || loggedID == canonicalID {
+		return nil
+	}
+	canonicalOwner, _, err := log.ProveRequestID(ctx, canonicalID, checkpoint)
+	if err == nil && (canonicalOwner == nil || canonicalOwner.Entry[0] != receipt.TypeCancellation) {
+		return fmt.Errorf("entry %d cancels only the spelling %q, because it precedes block version 5; cancel %q too before you reissue the payout", owner.Proof.Index, loggedID, canonicalID)
+	}
+	return err
 }
 
 // String returns the status on one line, and then one detail a line.

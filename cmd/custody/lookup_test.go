@@ -11,6 +11,7 @@ import (
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
 	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
 )
 
 func TestLookupProvesEachStatus(t *testing.T) {
@@ -64,9 +65,27 @@ func TestOnlySignedStatementsCountAsAbsence(t *testing.T) {
 	} {
 		cluster.Serve(protocol.AllParties, view)
 		cluster.Serve(protocol.NewPartySet(1, 2, 3), handler)
-		owner, absentAt, err := cluster.NewClient(logclient.Options{Timeout: 200 * time.Millisecond}).ProveRequestID(t.Context(), "unused", view.Size)
+		owner, absentAt, err := cluster.NewClient(logclient.Options{Timeout: 200 * time.Millisecond}).ProveRequestID(t.Context(), "unused", view.Checkpoint)
 		if err == nil {
 			t.Errorf("%s at three parties: got entry %v and absence at %v, expected an error", name, owner, absentAt)
 		}
+	}
+}
+
+func TestLookupDoesNotCallAUUIDCancelledWhileAnotherSpellingCanBeSigned(t *testing.T) {
+	const uuid = "6f9619ff-8b86-d011-b42d-00c04fc964ff"
+	cluster := logtest.NewCluster(t)
+	cluster.RulesVersion = protocol.BlockVersion4
+	log := cluster.NewLog()
+	log.AddCancellation("key-0", strings.ToUpper(uuid))
+	log.AddEntries(cluster.ListActivationEntries(protocol.BlockVersion5)...)
+	cluster.Serve(protocol.AllParties, log.Publish())
+	_, err := lookUpRequestID(t.Context(), cluster.Policy, strings.ToUpper(uuid))
+	assert.CheckErrorText(t, err, "cancels only the spelling")
+
+	log.AddCancellation("key-0", uuid)
+	cluster.Serve(protocol.AllParties, log.Publish())
+	if result := assert.RequireValue(lookUpRequestID(t.Context(), cluster.Policy, strings.ToUpper(uuid))); result.Status != statusCancelled {
+		t.Errorf("status is %s, expected %s", result.Status, statusCancelled)
 	}
 }

@@ -28,6 +28,7 @@ type monitorCommand struct {
 	Receipts       string          `placeholder:"FILE" help:"With --key: report payouts that have no receipt in FILE."`
 	ExpectedIDs    string          `name:"expected-ids" placeholder:"FILE" help:"With --key: report payouts whose request ID is not a line of FILE."`
 	Expected       string          `placeholder:"FILE" help:"With --key and --receipts: report payouts that the payout file FILE lacks, or has with another message."`
+	ReceiptsOnly   bool            `help:"With --receipts: accept every payout that has a receipt. A thief's payout then passes once you hold its receipt."`
 	ExpectedFormat payoutFileFlags `embed:""`
 	Grace          time.Duration   `default:"30s" help:"How long a logged payout may be missing from those files."`
 	MaxLag         time.Duration   `default:"10s" help:"Raise key_lagging if the reading of a key is further behind the log."`
@@ -48,6 +49,10 @@ func (c *monitorCommand) Validate() error {
 		return errors.New("--receipts and --expected-ids require --key")
 	case c.Expected != "" && c.Receipts == "":
 		return errors.New("--expected requires --receipts, because only a receipt shows the logged message")
+	case c.ReceiptsOnly && (c.Receipts == "" || c.Expected != "" || c.ExpectedIDs != ""):
+		return errors.New("--receipts-only requires --receipts, and excludes --expected and --expected-ids")
+	case c.Receipts != "" && c.Expected == "" && c.ExpectedIDs == "" && !c.ReceiptsOnly:
+		return errors.New("--receipts requires --expected or --expected-ids from your own records, because a thief's payout has a receipt too; to accept every payout that has one, pass --receipts-only")
 	case c.Once && c.MetricsListen != "":
 		return errors.New("--metrics-listen cannot be used with --once")
 	}

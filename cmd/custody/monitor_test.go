@@ -39,7 +39,7 @@ func TestLogCommandExitCodes(t *testing.T) {
 	checkExitCode(1, "verify", writeInput("empty.jsonl", nil))
 	checkExitCode(0, "audit")
 	checkExitCode(0, "monitor", "--state", state, "--once", "--key", "key-0")
-	checkExitCode(1, "monitor", "--state", state, "--once", "--key", "key-0", "--receipts", receipts)
+	checkExitCode(1, "monitor", "--state", state, "--once", "--key", "key-0", "--receipts", receipts, "--receipts-only")
 
 	cluster.Serve(faultyParties, cluster.NewLog().ExtendTo(90, "b").PublishAs(faultyParties, time.Now()))
 	checkExitCode(3, "monitor", "--state", state, "--once")
@@ -79,7 +79,7 @@ func TestLateReceiptIsNormalizedWithoutAPayoutFile(t *testing.T) {
 	assert.RequireNoError(t, os.WriteFile(receiptsFile, nil, 0o600))
 	f.requireExitCode(1, "--key", "key-1", "--receipts", receiptsFile, "--expected", payoutsFile)
 	assert.RequireNoError(t, os.WriteFile(receiptsFile, view.CreateReceipt(index).AppendJSON(nil), 0o600))
-	f.requireExitCode(0, "--key", "key-1", "--receipts", receiptsFile)
+	f.requireExitCode(0, "--key", "key-1", "--receipts", receiptsFile, "--receipts-only")
 }
 
 func TestListsFailUnderAnOldCheckpoint(t *testing.T) {

@@ -27,7 +27,8 @@ type reconcileCommand struct {
 	FollowChains   bool            `help:"With --key: read only the entries of those keys. Three parties then vouch that none is missing, and cancellations are not counted."`
 	Submitter      string          `placeholder:"ID" help:"Compare only this submitter's requests."`
 	Format         string          `enum:"table,csv,json" default:"table" help:"Output format: table, csv or json."`
-	Expected       []string        `sep:"none" placeholder:"FILE" help:"A payout file of the intended payouts. A logged payout that no such file has, or that is void, is a difference. Repeatable."`
+	Expected       []string        `sep:"none" placeholder:"FILE" help:"A payout file of the intended payouts. A logged payout that no such file has is a difference. Repeatable."`
+	ReceiptsOnly   bool            `help:"Compare the log only with the receipts, instead of --expected. A thief's payout then passes once you hold its receipt, unless it is void."`
 	ExpectedFormat payoutFileFlags `embed:""`
 	Receipts       []string        `arg:"" help:"Files or pipes with one JSON receipt a line."`
 }
@@ -37,6 +38,9 @@ func (*reconcileCommand) Help() string {
 }
 
 func (c *reconcileCommand) Run(ctx context.Context) error {
+	if hasExpected := len(c.Expected) > 0; hasExpected == c.ReceiptsOnly {
+		return errors.New("pass either --expected with a payout file from your own records, or --receipts-only; the latter cannot recognize a thief's payout, which has a receipt too")
+	}
 	defer runtime.KeepAlive(heap.AllocateBallast())
 	options := reconcile.Options{Selection: reconcile.Selection{From: c.From, To: c.To}, KeyIDs: c.Key, SubmitterID: c.Submitter, ReceiptPaths: c.Receipts}
 	if options.FollowsChains = c.FollowChains; c.FollowChains && len(c.Key) == 0 {
@@ -66,13 +70,13 @@ func (c *reconcileCommand) Run(ctx context.Context) error {
 	}
 	if len(expected) > 0 {
 		options.FindExpected, options.NormalizeMessage = expected.findMessage, payoutfile.NormalizeMessage
-		state, err := fetchCurrentState(ctx, policy)
-		if err != nil {
-			return err
-		}
-		policy, options.Voids, options.MinSize = state.Policy, state.Voids, state.Checkpoint.Size
 	}
-	client, err := audit.NewClient(policy)
+	state, err := fetchCurrentState(ctx, policy)
+	if err != nil {
+		return err
+	}
+	options.Voids, options.MinSize = state.Voids, state.Checkpoint.Size
+	client, err := audit.NewClient(state.Policy)
 	if err != nil {
 		return err
 	}

@@ -67,13 +67,13 @@ func testPayoutCommands(t *testing.T, manifest *devnet.Manifest) {
 	}
 	runCommand(1, "shows the difference", "sign --out intended.jsonl intended.csv")
 	cluster.WaitUntil(t, "a published checkpoint covers the receipts", func() error {
-		result := cluster.NewCommand(t, "reconcile", "--policy", manifest.PolicyFile, "--key", "key-2", "--format", "csv", filepath.Join(directory, "receipts.jsonl")).Run(t)
+		result := cluster.NewCommand(t, "reconcile", "--receipts-only", "--policy", manifest.PolicyFile, "--key", "key-2", "--format", "csv", filepath.Join(directory, "receipts.jsonl")).Run(t)
 		if result.ExitCode != 0 || !strings.Contains(result.Stdout, "total,key-2,EUR,2,21.00") {
 			return fmt.Errorf("result of reconcile is %+v", result)
 		}
 		return nil
 	})
-	runCommand(2, `request_id "f-2"`, "reconcile --key key-2 cancellation.json")
+	runCommand(2, `request_id "f-2"`, "reconcile --receipts-only --key key-2 cancellation.json")
 	runCommand(0, "Unexpected payouts", "reconcile --key key-2 --expected payouts.csv receipts.jsonl")
 	runCommand(2, `request_id "f-1": the logged amount is "10.50"`, "reconcile --key key-2 --expected intended.csv receipts.jsonl")
 	runCommand(2, "unexpected payout: ", "reconcile --key key-2 --expected intended.csv receipts.jsonl")

@@ -49,7 +49,7 @@ func TestNewKeyIsPaidMonitoredAndReconciledByItsNamespace(t *testing.T) {
 	requireOutput(p.runCommand([]int{0}, "lookup", policy, debt.RequestID), "key        merchant-new")
 	p.runCommand([]int{0}, "sign", "--dry-run", policy, payouts)
 	requireOutput(p.runCommand([]int{0}, "monitor", policy, "--state", "monitor", "--once", "--key", namespace, "--expected", payouts, "--receipts", "receipts"), "key merchant-* has 1 entries")
-	requireOutput(p.runCommand([]int{0}, "reconcile", policy, "--key", namespace, "--submitter", devnet.SubmitterID, "receipts"), "merchant-new")
+	requireOutput(p.runCommand([]int{0}, "reconcile", "--receipts-only", policy, "--key", namespace, "--submitter", devnet.SubmitterID, "receipts"), "merchant-new")
 	requireOutput(p.runCommand([]int{0}, "keys", "list", policy), "'merchant-*'")
 	if listed := p.runCommand([]int{0}, "keys", "list", policy, "--json", namespace).Stdout; strings.Count(listed, "\n") != 4 {
 		t.Errorf("the namespace has the keys %s, expected 4", listed)

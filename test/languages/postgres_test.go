@@ -124,7 +124,7 @@ func TestPostgresExamplePaysEachRowOnce(t *testing.T) {
 	assert.RequireNoError(t, os.WriteFile(receiptsPath, []byte(table.runQuery(t, "SELECT receipt FROM payouts WHERE receipt IS NOT NULL")), 0o600))
 	assert.RequireNoError(t, os.WriteFile(keysPath, []byte("key-0 debits "+debtorAccount), 0o600))
 	// This fails if the log has a payout of the key that the table lacks.
-	cluster.NewCommand(t, "reconcile", "--policy", manifest.PolicyFile, "--key", "key-0", receiptsPath).RequireSuccess(t)
+	cluster.NewCommand(t, "reconcile", "--receipts-only", "--policy", manifest.PolicyFile, "--key", "key-0", receiptsPath).RequireSuccess(t)
 	cluster.NewCommand(t, "bank", "init", "--state", ledger, "--policy", manifest.PolicyFile, "--bank", "BANKDEFF", "--keys", keysPath, "--no-earlier-payments").RequireSuccess(t)
 	batchPath := cluster.NewCommand(t, "bank", "accept", "--state", ledger, "--last-batch", "0", receiptsPath).RequireSuccess(t)
 	isPaid := map[string]bool{}

@@ -136,7 +136,7 @@ func (f *fixture) measureCommands(b *testing.B) {
 	f.measureCommand(b, "governance-list", 0, "governance", "list", policy)
 	f.measureCommand(b, "lookup", 0, "lookup", policy, requestID)
 	// Each payout is a difference, because the file has no receipt.
-	f.measureCommand(b, "reconcile", 2, "reconcile", policy, "--key", largeNamespace, "--format", "csv", f.writeFile("receipts", ""))
+	f.measureCommand(b, "reconcile", 2, "reconcile", "--receipts-only", policy, "--key", largeNamespace, "--format", "csv", f.writeFile("receipts", ""))
 }
 
 // measureSigners reports the slowest of three starts of a signer, until it has its shares, and the time of a refresh.

@@ -67,7 +67,7 @@ func TestStolenSubmitterKey(t *testing.T) {
 	receipts = append(receipts, replacement.Sign(t, refused))
 	f.CheckLogged(t, protocol.AllParties, receipts)
 
-	result := cluster.NewCommand(t, "reconcile", "--policy", f.policyFile, "--format", "csv", f.writeReceipts(receipts)).Run(t)
+	result := cluster.NewCommand(t, "reconcile", "--receipts-only", "--policy", f.policyFile, "--format", "csv", f.writeReceipts(receipts)).Run(t)
 	if result.ExitCode != 2 || strings.Count(result.Stdout, "entry_without_receipt,") != 1 || !strings.Contains(result.Stdout, unauthorized.RequestID) {
 		t.Errorf("result of reconcile is %+v, expected exit code 2 and only request %q", result, unauthorized.RequestID)
 	}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"strconv"
 
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/protocol"
@@ -21,6 +22,12 @@ const (
 type provenEntry struct {
 	Entry []byte        `json:"entry"`
 	Proof receipt.Proof `json:"proof"`
+}
+
+type requestLookup struct {
+	provenEntry
+	// Signature is for an entry that another spelling of the ID could outrank.
+	Signature []byte `json:"signature,omitempty"`
 }
 
 type keyLookup struct {
@@ -50,7 +57,7 @@ func (v *view) proveEntry(index uint64, note []byte, size uint64) (provenEntry, 
 	return provenEntry{Entry: entry, Proof: receipt.Proof{Index: index, Hashes: hashes, Checkpoint: note}}, err
 }
 
-func (v *view) serveRequestLookup(_ *http.Request, id string) (response, error) {
+func (v *view) serveRequestLookup(request *http.Request, id string) (response, error) {
 	if err := protocol.ValidateRequestID(id); err != nil {
 		return response{}, newStatusError(http.StatusBadRequest, "%v", err)
 	}
@@ -71,11 +78,29 @@ func (v *view) serveRequestLookup(_ *http.Request, id string) (response, error) 
 		return response{}, newStatusError(http.StatusNotFound,
 			"this party has no entry for request_id %q at size %d; that is no proof of absence, and the request may still be logged; %s", id, size, reissueRule)
 	}
-	proven, err := v.proveEntry(index, note, size)
-	if err != nil {
+	var result requestLookup
+	if result.provenEntry, err = v.proveEntry(index, note, size); err != nil {
 		return response{}, err
 	}
-	return newJSONResponse(proven)
+	if query := request.URL.Query(); query.Has("size") && protocol.RankOwner(result.Entry, []byte(id)) > 0 {
+		if result.Signature, err = v.signOwner(query.Get("size"), size, id, index); err != nil {
+			return response{}, err
+		}
+	}
+	return newJSONResponse(result)
+}
+
+// signOwner states that the entry at index owns id. The index of request IDs was searched after publishedSize was published.
+func (v *view) signOwner(sizeText string, publishedSize uint64, id string, index uint64) ([]byte, error) {
+	size, err := parseNumber("size", sizeText)
+	if err != nil {
+		return nil, err
+	}
+	if size > publishedSize {
+		// Status 404 would say that the party lacks the ID.
+		return nil, newStatusError(http.StatusServiceUnavailable, "size is %d, but the published log has %d entries", size, publishedSize)
+	}
+	return v.source.SignState(size, governance.HashState(governance.FormatOwnerView(id), strconv.AppendUint(nil, index, 10))), nil
 }
 
 func (v *view) serveKeyLookup(request *http.Request, id string) (response, error) {

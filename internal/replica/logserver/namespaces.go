@@ -86,6 +86,7 @@ func (v *view) serveDerivedHeads(request *http.Request, argument string) (respon
 }
 
 // serveDerivedKeys answers /derived-keys/<size>/<prefix>?offset=. It omits the public keys, which a reader derives.
+// With the parameter signed, the list is in a statement.
 func (v *view) serveDerivedKeys(request *http.Request, argument string) (response, error) {
 	size, prefix, offset, err := v.parseKeyPage(request, argument)
 	if err != nil {
@@ -96,6 +97,9 @@ func (v *view) serveDerivedKeys(request *http.Request, argument string) (respons
 		if key.ActivationIndex < size {
 			result.Keys = append(result.Keys, listedKey{KeyID: key.ID, ActivationIndex: key.ActivationIndex, Frozen: key.Frozen})
 		}
+	}
+	if request.URL.Query().Has("signed") {
+		return v.encodeStatement(size, governance.FormatDerivedKeysView(prefix, offset), result)
 	}
 	return newJSONResponse(result)
 }

@@ -146,62 +146,90 @@ func (c *Client) WalkChain(ctx context.Context, chain ChainRange, visit func([]C
 	return nil
 }
 
+// chainStarts are the first indexes of the next pages, as source predicts them.
+type chainStarts struct {
+	indexes []uint64
+	source  *party
+}
+
 type prefetchedPage struct {
-	firstIndex  uint64
+	firstIndex uint64
+	// predictor is nil if firstIndex is verified.
+	predictor   *party
 	waitForPage func() (chainPage, error)
 }
 
 // walkWithPrefetch visits pages for as long as the parties predict their starts
-// correctly, and returns the index at which to continue.
+// correctly, and returns the index at which to continue. It demotes a party that predicts a wrong start or too few.
 func (c *Client) walkWithPrefetch(ctx context.Context, chain ChainRange, visit func([]ChainEntry) error) (uint64, error) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	pages := make(chan prefetchedPage, maxPrefetchedPages-1) // One more page is requested while it waits for a slot.
-	requests.Go(func() { c.prefetchPages(ctx, chain, &requests, pages) })
+	var lastPredictor *party                                 // valid once pages is closed
+	requests.Go(func() {
+		defer close(pages)
+		lastPredictor = c.prefetchPages(ctx, chain, &requests, pages)
+	})
 	nextIndex := chain.FirstIndex
 	for prefetched := range pages {
-		if prefetched.firstIndex != nextIndex || nextIndex <= chain.AfterIndex {
-			break
+		if prefetched.firstIndex != nextIndex {
+			prefetched.predictor.recordFailure()
+			return nextIndex, nil
 		}
 		page, err := prefetched.waitForPage()
 		if err != nil {
-			break // The caller requests the page again.
+			return nextIndex, nil //nolint:nilerr // The caller requests the page again.
 		}
 		if err := visit(page.entries); err != nil {
 			return 0, err
 		}
 		nextIndex = page.nextIndex
 	}
+	if nextIndex > chain.AfterIndex && lastPredictor != nil {
+		lastPredictor.recordFailure()
+	}
 	return nextIndex, nil
 }
 
-// prefetchPages closes pages when no further start is known.
-func (c *Client) prefetchPages(ctx context.Context, chain ChainRange, requests *sync.WaitGroup, pages chan<- prefetchedPage) {
-	defer close(pages)
-	starts, mayHaveMore := []uint64{chain.FirstIndex}, true
-	for {
-		for _, start := range starts {
+// prefetchPages returns when no further start is known. Its result is the party that has stated that the chain has no more pages, or nil.
+func (c *Client) prefetchPages(ctx context.Context, chain ChainRange, requests *sync.WaitGroup, pages chan<- prefetchedPage) *party {
+	for starts := (chainStarts{indexes: []uint64{chain.FirstIndex}}); ; {
+		for _, start := range starts.indexes {
 			waitForPage := startFetch(requests, func() (chainPage, error) {
 				return c.fetchChainPage(ctx, ChainRange{chain.Checkpoint, start, chain.AfterIndex}, false)
 			})
 			select {
-			case pages <- prefetchedPage{start, waitForPage}:
+			case pages <- prefetchedPage{start, starts.source, waitForPage}:
 			case <-ctx.Done():
-				return
+				return nil
 			}
 		}
-		if !mayHaveMore {
-			return
+		if starts.source != nil && len(starts.indexes) < protocol.MaxChainStarts {
+			return starts.source
 		}
-		path := fmt.Sprintf("/chain-starts/%d/%d", starts[len(starts)-1], chain.AfterIndex)
-		// Without starts, the walk continues one page at a time.
-		starts, _ = fetchFromAny(ctx, c, Sources{}, func(ctx context.Context, source *party) ([]uint64, error) {
-			return c.fetchIndexes(ctx, source, path)
-		})
-		mayHaveMore = len(starts) == protocol.MaxChainStarts
+		var err error
+		if starts, err = c.fetchChainStarts(ctx, starts.indexes[len(starts.indexes)-1], chain.AfterIndex); err != nil {
+			return nil // Without starts, the walk continues one page at a time.
+		}
 	}
+}
+
+// fetchChainStarts accepts only starts whose pages honest parties serve, or they would be demoted for refusing them.
+func (c *Client) fetchChainStarts(ctx context.Context, firstIndex, afterIndex uint64) (chainStarts, error) {
+	path := fmt.Sprintf("/chain-starts/%d/%d", firstIndex, afterIndex)
+	return fetchFromAny(ctx, c, Sources{}, func(ctx context.Context, source *party) (chainStarts, error) {
+		indexes, err := c.fetchIndexes(ctx, source, path)
+		previous := firstIndex
+		for position, index := range indexes {
+			if position == protocol.MaxChainStarts || index >= previous || index <= afterIndex {
+				return chainStarts{}, fmt.Errorf("%w: expected at most %d starts that descend from index %d and stay above %d", ErrInvalid, protocol.MaxChainStarts, firstIndex, afterIndex)
+			}
+			previous = index
+		}
+		return chainStarts{indexes, source}, err
+	})
 }
 
 func (c *Client) fetchChainPage(ctx context.Context, chain ChainRange, allowsShort bool) (chainPage, error) {

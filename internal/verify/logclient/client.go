@@ -53,8 +53,8 @@ type Options struct {
 	// Timeout bounds one request to one party, and defaults to 5 seconds. The
 	// delays of hedging and retrying are fractions of it.
 	Timeout time.Duration
-	// RateLimitTimeout bounds the time for which a request obeys one party's
-	// Retry-After, and defaults to Timeout. Other parties are asked meanwhile.
+	// RateLimitTimeout replaces Timeout as the bound of the time for which a request obeys one party's
+	// Retry-After, while at least three parties answer with status 429. Other parties are asked meanwhile.
 	RateLimitTimeout time.Duration
 	// EpochURLs are further base URLs of the log API, which are asked only about
 	// epochs. They serve a policy whose own URLs are out of date, and are
@@ -143,6 +143,9 @@ func (c *Client) WithPolicy(policy *receipt.Policy, epochURLs ...string) (*Clien
 // Close closes idle connections.
 func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 
+// GetTimeout returns the timeout of one request to one party.
+func (c *Client) GetTimeout() time.Duration { return c.timeout }
+
 // GetPolicy returns the client's policy.
 func (c *Client) GetPolicy() *receipt.Policy { return c.policy }
 
@@ -160,13 +163,35 @@ func (c *Client) ListInvalidResponders() (witnesses receipt.WitnessSet) {
 
 var errRateLimited = errors.New("status 429 Too Many Requests")
 
+// waitForRetry obeys the last Retry-After of source, for a request that began at start. It waits beyond
+// the timeout only while an honest party limits requests too, so that two faulty ones cannot hold a reader.
+func (c *Client) waitForRetry(ctx context.Context, source *party, budget protocol.ReadBudget, start time.Time) bool {
+	retryAt, timeoutAt := time.Unix(0, source.retryAt[budget].Load()), start.Add(c.timeout)
+	if retryAt.After(start.Add(c.rateLimitTimeout)) {
+		return false
+	}
+	if retryAt.After(timeoutAt) && (wait.SleepUntil(ctx, timeoutAt) != nil || c.countLimitingParties(budget) < min(protocol.WeakQuorum, len(c.parties))) {
+		return false
+	}
+	return wait.SleepUntil(ctx, retryAt) == nil
+}
+
+// countLimitingParties counts the parties whose Retry-After for budget has not ended, or has within the last timeout.
+func (c *Client) countLimitingParties(budget protocol.ReadBudget) (count int) {
+	since := time.Now().Add(-c.timeout).UnixNano()
+	for _, source := range c.parties {
+		if source.retryAt[budget].Load() > since {
+			count++
+		}
+	}
+	return count
+}
+
 // fetchPath returns the unverified body at path, of at most maxSize bytes. It
-// obeys Retry-After for as long as rateLimitTimeout allows.
+// obeys Retry-After for as long as waitForRetry allows.
 func (c *Client) fetchPath(ctx context.Context, source *party, path string, maxSize int) ([]byte, error) {
-	deadline := time.Now().Add(c.rateLimitTimeout)
-	for {
-		retryAt := time.Unix(0, source.retryAt[protocol.GetReadBudget(path)].Load())
-		if retryAt.After(deadline) || wait.SleepUntil(ctx, retryAt) != nil {
+	for start := time.Now(); ; {
+		if !c.waitForRetry(ctx, source, protocol.GetReadBudget(path), start) {
 			return nil, fmt.Errorf("GET %s: %w", path, cmp.Or(ctx.Err(), errRateLimited))
 		}
 		body, err := c.sendRequest(ctx, source, path, maxSize)

@@ -27,6 +27,8 @@ type CurrentState struct {
 	PartyTime time.Time
 	// Voids includes those of all proposals under Checkpoint.
 	Voids governance.Voids
+	// RulesVersion is the active block version.
+	RulesVersion uint8
 }
 
 // FetchCurrentState returns a state that includes every proposal that was in a
@@ -76,7 +78,7 @@ func (c *Client) fetchStateOfEpoch(ctx context.Context, notBefore time.Time) (*C
 	if summary.Epoch != c.policy.Epoch {
 		return nil, fmt.Errorf("the log is in epoch %d, but the parties have proven only epoch %d", summary.Epoch, c.policy.Epoch)
 	}
-	return &CurrentState{Policy: c.policy, Checkpoint: checkpoint, PartyTime: partyTime, Voids: summary.Voids}, nil
+	return &CurrentState{Policy: c.policy, Checkpoint: checkpoint, PartyTime: partyTime, Voids: summary.Voids, RulesVersion: summary.RulesVersion}, nil
 }
 
 // fetchCurrentCheckpoint returns a recent checkpoint that is at least as large as the trees

@@ -53,7 +53,11 @@ func (c *Client) visitRuns(ctx context.Context, checkpoint receipt.Checkpoint, i
 	return nil
 }
 
+// fetchRun returns at least the entry at lastIndex, which may come from a single party.
 func (c *Client) fetchRun(ctx context.Context, checkpoint receipt.Checkpoint, lastIndex uint64, prefetched map[uint64][]byte) (run [][]byte, err error) {
+	if lastIndex >= checkpoint.Size {
+		return nil, fmt.Errorf("%w: index %d is outside the tree of size %d", ErrInvalid, lastIndex, checkpoint.Size)
+	}
 	for offset := range lastIndex + 1 {
 		entry := prefetched[lastIndex-offset]
 		if entry == nil {

@@ -77,13 +77,16 @@ func (c *Client) pollNextEpoch(ctx context.Context, silentURLs []string) (next n
 		return c.fetchNextEpochFrom(ctx, source)
 	}
 	answers := append(fetchFromAll(ctx, c, fetch), c.queryEpochSources(ctx, fetch)...)
-	var failures, rejections []error
-	for _, answer := range answers {
+	var failures []error
+	var rejection error
+	var rejected receipt.WitnessSet
+	for position, answer := range answers {
 		switch {
 		case answer.Err != nil:
 			failures = append(failures, answer.Err)
-			if errors.Is(answer.Err, errRejectedProof) {
-				rejections = append(rejections, answer.Err)
+			// An epoch source can be the URL of a party that is counted already, or of none.
+			if position < len(c.policy.Witnesses) && errors.Is(answer.Err, errRejectedProof) {
+				rejection, rejected = answer.Err, rejected.With(position)
 			}
 		case answer.Value.policy == nil:
 		case next.policy != nil && !bytes.Equal(next.proof.Entry, answer.Value.proof.Entry):
@@ -92,9 +95,9 @@ func (c *Client) pollNextEpoch(ctx context.Context, silentURLs []string) (next n
 			next = answer.Value
 		}
 	}
-	if next.policy == nil && len(rejections) >= protocol.WeakQuorum {
-		return next, fmt.Errorf("%w: %d parties report epoch %d; if you have edited the policy's quorum, update the unedited policy with `custody setup update` and repeat the edit: %w",
-			ErrUnusableEpoch, len(rejections), c.policy.Epoch+1, rejections[0])
+	if next.policy == nil && rejected.Count() >= protocol.WeakQuorum {
+		return next, fmt.Errorf("%w: %v report epoch %d; if you have edited the policy's quorum, update the unedited policy with `custody setup update` and repeat the edit: %w",
+			ErrUnusableEpoch, c.policy.ListNames(rejected), c.policy.Epoch+1, rejection)
 	}
 	if len(failures) == len(answers) {
 		return next, fmt.Errorf("no party of epoch %d answered; if all have left, run `custody setup update --from URL` with the public URL of a current party:\n%w",

@@ -158,3 +158,20 @@ func TestShortTimeoutHidesNoEpoch(t *testing.T) {
 		}
 	})
 }
+
+func TestTwoPartiesCannotOutdateAPolicy(t *testing.T) {
+	logtest.Simulate(t, func(t *testing.T) {
+		cluster := logtest.NewMemoryCluster(t)
+		view := cluster.NewLog().Publish()
+		liar := logtest.RoutePrefix("/epochs/", http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write([]byte("{}")) }), view)
+		cluster.Serve(protocol.AllParties, view)
+		cluster.Serve(protocol.NewPartySet(1, 2), liar)
+		options := logclient.Options{EpochURLs: []string{cluster.Policy.Witnesses[0].URL}}
+		assert.RequireValue(logclient.FetchLatestPolicy(t.Context(), cluster.Policy, options))
+		assert.RequireValue(logclient.FetchMembershipHistory(t.Context(), cluster.Policy, logclient.Options{}))
+
+		cluster.Serve(protocol.NewPartySet(3), liar)
+		_, err := logclient.FetchLatestPolicy(t.Context(), cluster.Policy, options)
+		assert.CheckErrorText(t, err, "[party-1 party-2 party-3] report epoch 1")
+	})
+}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/platform/wait"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -70,7 +71,8 @@ func (p *party) getDemotionEnd() int64 {
 func (p *party) recordFailure() { p.demotedUntil.Store(time.Now().Add(demotionDuration).UnixNano()) }
 
 // fetchFromAny returns the first result of fetch that verifies. It retries all
-// parties but those that sent an invalid response.
+// parties but those that sent an invalid response. Once a quorum has answered with
+// status 404, it retries only those, since the others may be faulty and slow.
 func fetchFromAny[Value any](ctx context.Context, c *Client, sources Sources, fetch func(context.Context, *party) (Value, error)) (Value, error) {
 	failures := make([]error, len(c.policy.Witnesses))
 	candidates := c.orderParties(sources)
@@ -80,6 +82,10 @@ func fetchFromAny[Value any](ctx context.Context, c *Client, sources Sources, fe
 			return value, nil
 		}
 		candidates = slices.DeleteFunc(candidates, func(p *party) bool { return errors.Is(failures[p.witness], ErrInvalid) })
+		lacking := slices.DeleteFunc(slices.Clone(candidates), func(p *party) bool { return !errors.Is(failures[p.witness], ErrNotFound) })
+		if len(lacking) >= protocol.Quorum {
+			candidates = lacking
+		}
 		if round == roundCount || len(candidates) == 0 || sources.PreferredOnly || wait.SleepFor(ctx, time.Duration(round)*c.timeout/20) != nil {
 			return value, cmp.Or(ctx.Err(), fmt.Errorf("no party sent a valid response:\n%w", errors.Join(failures...)))
 		}

@@ -73,14 +73,21 @@ type ListedKey struct {
 
 // ListKeys returns the keys that are active under checkpoint, in activation
 // order. Each ID and public key is verified against its activation entry. That
-// the list is complete, and which keys are frozen, has no proof: it is what at
-// least three parties say, of which one is honest.
+// the list is complete, and which keys are frozen, follows from what three
+// parties have signed, of which one is honest.
 func (c *Client) ListKeys(ctx context.Context, checkpoint receipt.Checkpoint) ([]ListedKey, error) {
 	answers := fetchFromAll(ctx, c, func(ctx context.Context, source *party) ([]ListedKey, error) {
 		return c.fetchKeyList(ctx, source, checkpoint.Size, math.MaxInt)
 	})
 	keys, err := selectList(c.policy, "key", answers, isSameKey)
 	if err != nil {
+		return nil, err
+	}
+	names, err := c.fetchKeyNames(ctx, checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.checkKeysComplete(ctx, checkpoint.Size, names, keys); err != nil {
 		return nil, err
 	}
 	tree, err := c.OpenTree(ctx, checkpoint, Sources{})
@@ -101,6 +108,7 @@ func (c *Client) ListKeys(ctx context.Context, checkpoint receipt.Checkpoint) ([
 		if err != nil {
 			return nil, markInvalid(fmt.Errorf("key %q at index %d: %w", key.KeyID, key.ActivationIndex, err))
 		}
+		keys[i].Frozen = names.frozen.Contains([]byte(key.KeyID))
 	}
 	return keys, nil
 }
@@ -154,6 +162,7 @@ func selectList[Element any](policy *receipt.Policy, name string, answers []Answ
 	return selected, nil
 }
 
+// isSameKey ignores Frozen, which the signed state supplies.
 func isSameKey(a, b ListedKey) bool {
-	return a.KeyID == b.KeyID && bytes.Equal(a.PublicKey, b.PublicKey) && a.ActivationIndex == b.ActivationIndex && a.Frozen == b.Frozen
+	return a.KeyID == b.KeyID && bytes.Equal(a.PublicKey, b.PublicKey) && a.ActivationIndex == b.ActivationIndex
 }

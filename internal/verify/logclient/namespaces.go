@@ -1,6 +1,7 @@
 package logclient
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -69,16 +70,40 @@ func describeLookupError(kind, name string, err error) error {
 	return fmt.Errorf("look up %s %q: %w", kind, name, err)
 }
 
-// keyPage is the JSON of GET /derived-keys/<size>/<prefix>.
+// keyPage is the state of GET /derived-keys/<size>/<prefix>?signed.
 type keyPage struct{ Keys []ListedKey }
 
-// visitDerivedKeyIDs calls visit with each page of the keys of the namespace with prefix that are active
-// below size, in activation order and without their public keys. Each page is what at least three parties
-// say, of which one is honest. Its memory does not grow with the number of keys.
-func (c *Client) visitDerivedKeyIDs(ctx context.Context, size uint64, prefix string, visit func([]ListedKey) error) error {
-	return visitPages(ctx, func(ctx context.Context, pageNumber int) ([]ListedKey, error) {
-		return c.fetchAgreedKeyPage(ctx, fmt.Sprintf("/derived-keys/%d/%s?offset=%d", size, escapeID(prefix), pageNumber*keysPerPage))
-	}, func(page []ListedKey) (hasNext bool, err error) { return len(page) >= keysPerPage, visit(page) })
+// visitDerivedKeyIDs calls visit with each page of the keys of namespace that are active under checkpoint,
+// in activation order and without their public keys. Each page is what at least three parties have signed, of which one is
+// honest. While too few sign such pages, it scans the log instead. Its memory does not grow with the number of keys.
+func (c *Client) visitDerivedKeyIDs(ctx context.Context, checkpoint receipt.Checkpoint, namespace *Namespace, visit func([]ListedKey) error) error {
+	nextIndex := namespace.Root.Proof.Index
+	err := visitPages(ctx, func(ctx context.Context, pageNumber int) ([]ListedKey, error) {
+		return c.fetchAgreedKeyPage(ctx, checkpoint.Size, namespace.Prefix, pageNumber*keysPerPage)
+	}, func(page []ListedKey) (hasNext bool, err error) {
+		if len(page) > 0 {
+			nextIndex = page[len(page)-1].ActivationIndex + 1
+		}
+		return len(page) >= keysPerPage, visit(page)
+	})
+	if !errors.Is(err, errUnsigned) {
+		return err
+	}
+	var page []ListedKey
+	if err := c.ScanLog(ctx, checkpoint, nextIndex, checkpoint.Size, func(firstIndex uint64, entries [][]byte) (err error) {
+		for offset, data := range entries {
+			if activation, err := receipt.ParseActivationEntry(data); err == nil && bytes.HasPrefix(activation.KeyID, []byte(namespace.Prefix)) {
+				page = append(page, ListedKey{KeyID: string(activation.KeyID), ActivationIndex: firstIndex + uint64(offset)})
+			}
+		}
+		if len(page) >= keysPerPage {
+			page, err = nil, visit(page)
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	return visit(page)
 }
 
 // visitPages calls visit with the pages in order, and reads ahead. The window grows with each page, so a short list costs one.
@@ -147,9 +172,10 @@ func (c *Client) fetchAgreedHeads(ctx context.Context, size uint64, prefix strin
 }
 
 // fetchAgreedKeyPage asks three parties, and all of them unless those agree.
-func (c *Client) fetchAgreedKeyPage(ctx context.Context, path string) ([]ListedKey, error) {
+func (c *Client) fetchAgreedKeyPage(ctx context.Context, size uint64, prefix string, offset int) ([]ListedKey, error) {
+	path := fmt.Sprintf("/derived-keys/%d/%s?offset=%d&signed", size, escapeID(prefix), offset)
 	fetchPage := func(ctx context.Context, source *party) ([]ListedKey, error) {
-		page, err := fetchWhenPublished[keyPage](ctx, c, source, path)
+		page, err := fetchStatement[keyPage](ctx, c, source, path, size, governance.FormatDerivedKeysView(prefix, offset))
 		return page.Keys, err
 	}
 	sources := c.orderParties(Sources{})
@@ -200,8 +226,13 @@ func (c *Client) FindAbsentKeys(ctx context.Context, size uint64, keyIDs []strin
 	return absentIDs, nil
 }
 
-// VisitDerivedKeys is visitDerivedKeyIDs with the public keys, which it derives from the proven root.
-func (c *Client) VisitDerivedKeys(ctx context.Context, size uint64, namespace *Namespace, visit func([]ListedKey) error) error {
+// VisitDerivedKeys is visitDerivedKeyIDs with the public keys, which it derives from the proven root,
+// and with the freezes of the signed state.
+func (c *Client) VisitDerivedKeys(ctx context.Context, checkpoint receipt.Checkpoint, namespace *Namespace, visit func([]ListedKey) error) error {
+	names, err := c.fetchKeyNames(ctx, checkpoint)
+	if err != nil {
+		return err
+	}
 	genesis, err := c.fetchGenesis(ctx)
 	if err != nil {
 		return err
@@ -211,14 +242,14 @@ func (c *Client) VisitDerivedKeys(ctx context.Context, size uint64, namespace *N
 	if err != nil {
 		return err
 	}
-	return c.visitDerivedKeyIDs(ctx, size, namespace.Prefix, func(page []ListedKey) error {
+	return c.visitDerivedKeyIDs(ctx, checkpoint, namespace, func(page []ListedKey) error {
 		keys := make([]derive.Key, len(page))
 		for i := range page {
 			keys[i] = derive.Key{Root: root, ID: []byte(page[i].KeyID)}
 		}
 		derive.ComputeKeys(keys)
 		for i := range page {
-			page[i].PublicKey = keys[i].PublicKey[:]
+			page[i].PublicKey, page[i].Frozen = keys[i].PublicKey[:], names.frozen.Contains(keys[i].ID)
 		}
 		return visit(page)
 	})

@@ -121,7 +121,8 @@ func (p *Poller[Value]) PollParties(ctx context.Context) []Answer[Value] {
 			p.closeRequest(result)
 			delete(dueTimes, result.source)
 			answers[result.source.witness] = result.answer
-			if result.answer.Err == nil {
+			// A statement needs three parties, which any quorum of answers includes unless they are of an earlier version.
+			if result.answer.Err == nil || errors.Is(result.answer.Err, errUnsigned) {
 				answered = answered.With(result.source.witness)
 			} else if inherited.Contains(result.source.witness) && result.hasFailed() {
 				// The party may have resumed just as that request timed out.

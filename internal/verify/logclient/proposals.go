@@ -109,7 +109,7 @@ func isEqual[Value comparable](a, b Value) bool { return a == b }
 
 // fetchWhenPublished waits for source to publish the size in path, which under load is a moment
 // after the first party has.
-func fetchWhenPublished[Statement cosign.ProposalList | cosign.Absence | governance.Summary | governance.Statement | keyPage | laterProposals](ctx context.Context, c *Client, source *party, path string) (statement Statement, err error) {
+func fetchWhenPublished[Statement cosign.ProposalList | cosign.Absence | governance.Summary | governance.Statement | laterProposals](ctx context.Context, c *Client, source *party, path string) (statement Statement, err error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	for {

@@ -54,3 +54,19 @@ func TestRefusalOfChainDoesNotDelayCheckpoint(t *testing.T) {
 		}
 	})
 }
+
+func TestTwoRateLimitingPartiesDoNotHoldAnError(t *testing.T) {
+	t.Parallel()
+	logtest.Simulate(t, func(t *testing.T) {
+		const timeout = 10 * time.Second
+		cluster := logtest.NewMemoryCluster(t)
+		for statusCode, limit := range map[int]time.Duration{http.StatusNotFound: 2 * timeout, http.StatusServiceUnavailable: 4 * timeout} {
+			cluster.Serve(protocol.AllParties, logtest.NewStatusHandler(statusCode))
+			cluster.Serve(protocol.NewPartySet(1, 2), logtest.NewStatusHandler(http.StatusTooManyRequests))
+			client, start := cluster.NewClient(logclient.Options{Timeout: timeout, RateLimitTimeout: 10 * time.Minute}), time.Now()
+			if err := client.ProveKeyName(t.Context(), "mistyped"); err == nil || time.Since(start) > limit {
+				t.Errorf("status %d: got the error %v after %v of virtual time, expected one within %v", statusCode, err, time.Since(start), limit)
+			}
+		}
+	})
+}

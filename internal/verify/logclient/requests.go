@@ -17,7 +17,7 @@ import (
 func (c *Client) FindRequest(ctx context.Context, requestID string, size uint64) (*ChainEntry, error) {
 	// One proof suffices, and a poll would wait for each party that has stopped.
 	entry, err := fetchFromAny(ctx, c, Sources{}, func(ctx context.Context, source *party) (*ChainEntry, error) {
-		owner, err := c.fetchOwner(ctx, source, requestID)
+		owner, err := c.fetchOwner(ctx, source, requestID, size)
 		if errors.Is(err, ErrNotFound) {
 			return nil, nil
 		} else if err != nil {
@@ -82,17 +82,22 @@ func (c *Client) verifyEntry(proven *ProvenEntry) error {
 func escapeID(id string) string { return strings.ReplaceAll(url.PathEscape(id), ".", "%2E") }
 
 // fetchOwner returns the verified request or cancellation entry that has some spelling of requestID.
-func (c *Client) fetchOwner(ctx context.Context, source *party, requestID string) (*ProvenEntry, error) {
-	body, err := c.fetchPath(ctx, source, "/lookup/request/"+escapeID(requestID), maxLookupResponseSize)
+// For a UUID it asks source to sign the entry's index for size, and leaves that signature unverified.
+func (c *Client) fetchOwner(ctx context.Context, source *party, requestID string, size uint64) (*ownerClaim, error) {
+	path := "/lookup/request/" + escapeID(requestID)
+	if receipt.IsUUID(requestID) {
+		path += fmt.Sprintf("?size=%d", size)
+	}
+	body, err := c.fetchPath(ctx, source, path, maxLookupResponseSize)
 	if err != nil {
 		return nil, err
 	}
-	owner := new(ProvenEntry)
+	owner := new(ownerClaim)
 	if err := json.Unmarshal(body, owner); err != nil {
 		return nil, markInvalid(err)
 	}
 	if loggedID := string(receipt.ParseRequestID(owner.Entry)); loggedID == "" || receipt.CanonicalizeRequestID(loggedID) != receipt.CanonicalizeRequestID(requestID) {
 		return nil, fmt.Errorf("%w: the entry has request_id %q, expected %q", ErrInvalid, loggedID, requestID)
 	}
-	return owner, c.verifyEntry(owner)
+	return owner, c.verifyEntry(&owner.ProvenEntry)
 }

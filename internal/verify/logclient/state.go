@@ -75,11 +75,17 @@ func (c *Client) fetchAgreedState(ctx context.Context, size uint64, view governa
 	return agreed[0], nil
 }
 
+// errUnsigned reports a party that ignores the query for a signed statement, as those of an earlier version do.
+var errUnsigned = errors.New("the party does not sign this statement")
+
 // fetchStatement returns the State at path, if source has signed it for size and view.
-func fetchStatement[State json.RawMessage | indexList | protocol.HeadPage](ctx context.Context, c *Client, source *party, path string, size uint64, view governance.StateView) (state State, err error) {
+func fetchStatement[State json.RawMessage | indexList | protocol.HeadPage | keyPage](ctx context.Context, c *Client, source *party, path string, size uint64, view governance.StateView) (state State, err error) {
 	statement, err := fetchWhenPublished[governance.Statement](ctx, c, source, path)
 	if err != nil {
 		return state, err
+	}
+	if statement.State == nil {
+		return state, errUnsigned
 	}
 	if !statement.IsSignedBy(c.policy.Witnesses[source.witness].Key.PublicKey, c.policy.Log.Name, size, view) {
 		return state, fmt.Errorf("%w: the state of size %d lacks the party's signature", ErrInvalid, size)

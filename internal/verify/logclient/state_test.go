@@ -72,16 +72,18 @@ func TestDerivedKeysAreListedAtTheSizeWithTheirLoggedPublicKeys(t *testing.T) {
 		log := cluster.NewLog()
 		log.AddEntries(cluster.ListNamespaceEntries(2 * keyCount)...)
 		empty := log.Publish()
-		for number := range keyCount + 1 {
+		for number := range keyCount {
 			log.AddDerivedKey(fmt.Sprint("merchant-", number))
 		}
+		earlier := log.Publish()
+		log.AddDerivedKey("merchant-later")
 		view, hiding := log.Publish(), log.Publish()
 		hiding.Namespaces = empty.Namespaces
 		cluster.Serve(protocol.AllParties, view)
 		cluster.Serve(protocol.NewPartySet(1, 2), hiding)
 		client, count := cluster.NewClient(logclient.Options{}), 0
 		namespace := assert.RequireValue(client.FetchNamespace(t.Context(), logtest.NamespacePrefix))
-		assert.RequireNoError(t, client.VisitDerivedKeys(t.Context(), view.Size-1, namespace, func(page []logclient.ListedKey) error {
+		assert.RequireNoError(t, client.VisitDerivedKeys(t.Context(), earlier.Checkpoint, namespace, func(page []logclient.ListedKey) error {
 			for _, key := range page {
 				if logged := view.Keys[fmt.Sprint("merchant-", count)]; key.KeyID != logged.ID || [32]byte(key.PublicKey) != logged.PublicKey || key.ActivationIndex != logged.ActivationIndex {
 					return fmt.Errorf("key %d is %+v, expected %+v", count, key, logged)

@@ -11,9 +11,6 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
-// errNoSummary reports a party that ignores the query for a summary, as those of the fourth version do.
-var errNoSummary = errors.New("the party serves no summary of the proposals")
-
 // fetchSummary returns the epoch, the rules and the voids that result from all proposals under
 // checkpoint, and possibly from later ones. It costs one request to each party, however many
 // proposals the log has. Three parties have signed the result, of which one is honest.
@@ -27,7 +24,7 @@ func (c *Client) fetchSummary(ctx context.Context, checkpoint receipt.Checkpoint
 		case err != nil:
 			return nil, err
 		case summary.Voids == nil:
-			return nil, errNoSummary
+			return nil, errUnsigned
 		case !summary.IsSignedBy(c.policy.Witnesses[source.witness].Key.PublicKey, origin, size):
 			return nil, fmt.Errorf("%w: the summary of size %d lacks the party's signature", ErrInvalid, size)
 		}
@@ -37,7 +34,7 @@ func (c *Client) fetchSummary(ctx context.Context, checkpoint receipt.Checkpoint
 		return a.Epoch == b.Epoch && a.RulesVersion == b.RulesVersion && slices.Equal(a.Voids, b.Voids)
 	})
 	switch {
-	case errors.Is(err, errNoSummary):
+	case errors.Is(err, errUnsigned):
 		return c.summarizeGovernanceState(ctx, checkpoint)
 	case err != nil:
 		return nil, err

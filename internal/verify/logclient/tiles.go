@@ -143,6 +143,18 @@ func (t *Tree) getBundleRoot(ctx context.Context, bundleIndex uint64) ([32]byte,
 	return t.getTileRoot(ctx, tileID{0, bundleIndex})
 }
 
+// ScanLog is ScanBundles on the tree of checkpoint.
+func (c *Client) ScanLog(ctx context.Context, checkpoint receipt.Checkpoint, from, to uint64, visit func(firstIndex uint64, entries [][]byte) error) error {
+	if from >= to {
+		return nil
+	}
+	tree, err := c.OpenTree(ctx, checkpoint, Sources{})
+	if err != nil {
+		return err
+	}
+	return tree.ScanBundles(ctx, from, to, visit)
+}
+
 // ScanBundles calls visit with the entries from index from up to, but not including, index to, in order.
 // It passes the index of the first entry with each part of a bundle.
 func (t *Tree) ScanBundles(ctx context.Context, from, to uint64, visit func(firstIndex uint64, entries [][]byte) error) error {

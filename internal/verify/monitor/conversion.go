@@ -2,7 +2,6 @@ package monitor
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 
@@ -12,8 +11,6 @@ import (
 
 // Version 1 of keys.json recorded neither the matching rule nor the IDs that it accepted. The
 // methods of this file compare such a key's earlier entries with the files, and require the mutex.
-
-var errRecheckComplete = errors.New("no earlier entry needs a comparison")
 
 func (f *keyFollower) hasAssumedRule() bool {
 	return slices.ContainsFunc(f.keys, func(key *keyState) bool { return key.IsRuleAssumed })
@@ -26,7 +23,7 @@ func (f *keyFollower) compareEarlierReceipts() {
 	if !f.hasAssumedRule() {
 		return
 	}
-	tracked, hasRowWithoutReceipt := f.listTrackedIDs(), f.files.hasRowWithoutReceipt()
+	tracked := f.listTrackedIDs()
 	for _, key := range f.keys {
 		for _, requestID := range slices.Sorted(maps.Keys(key.earlierReceipts)) {
 			if !tracked[requestID] && !f.files.hasPayout(requestID) {
@@ -34,7 +31,7 @@ func (f *keyFollower) compareEarlierReceipts() {
 			}
 		}
 		if key.IsRuleAssumed && f.config.ExpectedFile != "" {
-			key.RecheckIndex, key.NeedsFullRecheck = key.HeadIndex, hasRowWithoutReceipt
+			key.RecheckIndex = key.HeadIndex
 			if key.Walk != nil {
 				key.RecheckIndex = key.Walk.HeadIndex
 			}
@@ -53,10 +50,6 @@ func (f *keyFollower) recheckChain(ctx context.Context, key *keyState, checkpoin
 	f.mutex.Unlock()
 	err := f.client.Load().WalkChain(ctx, chain, func(page []logclient.ChainEntry) error { return f.recheckPage(key, page, tracked) })
 	f.mutex.Lock()
-	if errors.Is(err, errRecheckComplete) {
-		key.RecheckIndex = 0
-		return nil
-	}
 	return err
 }
 
@@ -79,12 +72,9 @@ func (f *keyFollower) recheckPage(key *keyState, page []logclient.ChainEntry, tr
 		case isListed && !f.files.hasPayout(keyEntry.RequestID):
 			entries = append(entries, keyEntry)
 		case !isListed:
-			f.addUncompared(keyEntry)
+			f.state.Uncompared = append(f.state.Uncompared, keyEntry)
 		}
 	}
 	f.matchNewEntries(entries)
-	if f.emitErr == nil && !key.NeedsFullRecheck && f.countUncomparedAbove(key.RecheckIndex) >= maxUncomparedPayouts {
-		return errRecheckComplete
-	}
 	return f.emitErr
 }

@@ -96,16 +96,6 @@ func (m *merchantFiles) lacksRow(requestID string) bool {
 	return m.expectedMessages != nil && !m.hasRow(requestID)
 }
 
-// hasRowWithoutReceipt reports whether the payout file lists an ID of which the receipts file has no receipt.
-func (m *merchantFiles) hasRowWithoutReceipt() bool {
-	for requestID := range m.expectedMessages {
-		if m.outcomes[requestID] == (messageHash{}) {
-			return true
-		}
-	}
-	return false
-}
-
 // reloadFiles reads the files that changed, and compares the pending and unknown
 // entries with them.
 func (f *keyFollower) reloadFiles(ctx context.Context) {
@@ -135,6 +125,7 @@ func (f *keyFollower) reloadFiles(ctx context.Context) {
 		f.clearUnknowns()
 		f.compareEarlierReceipts()
 		f.compareAddedRows()
+		f.filesErr = errors.Join(f.filesErr, f.compareSegments(ctx))
 	}
 }
 
@@ -170,7 +161,7 @@ func (f *keyFollower) readExpectedMessages(ctx context.Context) error {
 	})
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.files.expectedMessages = mergeRecords(f.files.expectedMessages, hashes, err == nil)
+	f.files.expectedMessages, f.hasNewRows = mergeRecords(f.files.expectedMessages, hashes, err == nil), true
 	return err
 }
 

@@ -102,6 +102,9 @@ type keyFollower struct {
 	hasReadFiles bool
 	// hasAllRows is false if the last finished reload could not read the whole payout file.
 	hasAllRows bool
+	// hasNewRows is true if the payout file has been read since its rows were last compared with segments.
+	hasNewRows bool
+	segments   segmentStore
 	// omitters reported a head below the agreed one since the last report.
 	omitters                      receipt.WitnessSet
 	filesErr, changesErr, emitErr error

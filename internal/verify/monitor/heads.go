@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -13,6 +14,12 @@ import (
 
 // A key's CompleteSize advances only to a head that three parties have signed, or that a scan of the log has
 // proven. Unsigned heads, which any proxy can alter, only say when to ask for signed ones, and where a scan starts.
+
+// maxScanWithoutHead bounds the scan for a key of which the parties report no head. It is twice the
+// number of later entries at which they refuse, so it reaches a key that causes such a refusal.
+const maxScanWithoutHead = 1 << 17
+
+var errNoAgreedHead = fmt.Errorf("fewer than %d parties reported the same head", protocol.WeakQuorum)
 
 // headQuery is the search for one key's last entry below a checkpoint.
 type headQuery struct {
@@ -42,16 +49,41 @@ func (f *keyFollower) findHeads(ctx context.Context, checkpoint receipt.Checkpoi
 			return nil
 		}
 	}
-	omitters := setAgreedHeads(queries, client.FetchSignedHeads(ctx, checkpoint.Size, keyIDs), checkpoint.Size)
-	f.mutex.Lock()
-	f.omitters |= omitters
-	f.mutex.Unlock()
-	if slices.ContainsFunc(queries, func(query headQuery) bool { return query.err != nil }) {
-		// Parties of the fourth version sign no heads.
-		setAgreedHeads(queries, client.FetchHeads(ctx, checkpoint.Size, keyIDs), checkpoint.Size)
-		proveHeads(ctx, client, checkpoint, queries)
+	if f.setSignedHeads(ctx, checkpoint.Size, queries) {
+		return queries
+	}
+	// Parties of the fourth version sign no heads.
+	setAgreedHeads(queries, client.FetchHeads(ctx, checkpoint.Size, keyIDs), checkpoint.Size)
+	proveHeads(ctx, client, checkpoint, queries)
+	// The parties refuse all heads of a request if its keys have too many later entries. The scan has found the busy keys.
+	var remaining []headQuery
+	for _, query := range queries {
+		if errors.Is(query.err, errNoAgreedHead) {
+			remaining = append(remaining, query)
+		}
+	}
+	if len(remaining) > 0 && len(remaining) < len(queries) {
+		f.setSignedHeads(ctx, checkpoint.Size, remaining)
+		for position := range queries {
+			if errors.Is(queries[position].err, errNoAgreedHead) {
+				queries[position], remaining = remaining[0], remaining[1:]
+			}
+		}
 	}
 	return queries
+}
+
+// setSignedHeads reports whether three parties have signed the head of each query.
+func (f *keyFollower) setSignedHeads(ctx context.Context, size uint64, queries []headQuery) bool {
+	var keyIDs []string
+	for _, query := range queries {
+		keyIDs = append(keyIDs, query.keyID)
+	}
+	omitters := setAgreedHeads(queries, f.client.Load().FetchSignedHeads(ctx, size, keyIDs), size)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.omitters |= omitters
+	return !slices.ContainsFunc(queries, func(query headQuery) bool { return query.err != nil })
 }
 
 func setAgreedHeads(queries []headQuery, answers []logclient.Answer[[]uint64], size uint64) (omitters receipt.WitnessSet) {
@@ -60,7 +92,7 @@ func setAgreedHeads(queries []headQuery, answers []logclient.Answer[[]uint64], s
 		index, keyOmitters, isAgreed := logclient.FindAgreedHead(answers, position)
 		query.index, query.err, omitters = index, nil, omitters|keyOmitters
 		if !isAgreed {
-			query.err = fmt.Errorf("fewer than %d parties reported the same head at size %d", protocol.WeakQuorum, size)
+			query.err = fmt.Errorf("%w at size %d", errNoAgreedHead, size)
 		}
 	}
 	return omitters
@@ -68,14 +100,19 @@ func setAgreedHeads(queries []headQuery, answers []logclient.Answer[[]uint64], s
 
 // proveHeads replaces each unsigned head by the key's last entry in a scan up to checkpoint. The scan skips the
 // entries below that head, because the key's chain leads to those. A key reported as never active stays so, and raises an alert.
+// A query without a head keeps its error unless the scan finds an entry of the key, or covers all that is unread.
 func proveHeads(ctx context.Context, client *logclient.Client, checkpoint receipt.Checkpoint, queries []headQuery) {
 	firstIndex, lastIndexes := checkpoint.Size, map[string]uint64{}
 	for _, query := range queries {
-		if query.err == nil && max(query.index, query.knownIndex) > 0 {
-			firstIndex, lastIndexes[query.keyID] = min(firstIndex, max(query.index, query.completeSize)), query.knownIndex
+		scanIndex := query.index
+		if query.err != nil {
+			scanIndex = checkpoint.Size - min(checkpoint.Size, maxScanWithoutHead)
+		} else if max(query.index, query.knownIndex) == 0 {
+			continue
 		}
+		firstIndex, lastIndexes[query.keyID] = min(firstIndex, max(scanIndex, query.completeSize)), query.knownIndex
 	}
-	err := scanLog(ctx, client, checkpoint, firstIndex, checkpoint.Size, func(bundleIndex uint64, bundle [][]byte) error {
+	err := client.ScanLog(ctx, checkpoint, firstIndex, checkpoint.Size, func(bundleIndex uint64, bundle [][]byte) error {
 		for offset, data := range bundle {
 			request, _ := receipt.ParseRequestEntry(data)
 			activation, _ := receipt.ParseActivationEntry(data)
@@ -93,22 +130,11 @@ func proveHeads(ctx context.Context, client *logclient.Client, checkpoint receip
 		case !isScanned:
 		case err != nil:
 			query.err = fmt.Errorf("fewer than %d parties signed the same head, and the scan from index %d failed: %w", protocol.WeakQuorum, firstIndex, err)
+		case query.err != nil && lastIndex < firstIndex && query.completeSize < firstIndex:
 		case lastIndex < query.index:
 			query.err = fmt.Errorf("the unsigned head is %d, but the log has no entry of the key from there on", query.index)
 		default:
-			query.index = lastIndex
+			query.index, query.err = lastIndex, nil
 		}
 	}
-}
-
-// scanLog calls visit with the proven entries from firstIndex up to, but not including, endIndex.
-func scanLog(ctx context.Context, client *logclient.Client, checkpoint receipt.Checkpoint, firstIndex, endIndex uint64, visit func(bundleIndex uint64, bundle [][]byte) error) error {
-	if firstIndex >= endIndex {
-		return nil
-	}
-	tree, err := client.OpenTree(ctx, checkpoint, logclient.Sources{})
-	if err != nil {
-		return err
-	}
-	return tree.ScanBundles(ctx, firstIndex, endIndex, visit)
 }

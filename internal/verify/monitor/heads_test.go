@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -13,15 +14,6 @@ import (
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
 )
 
-// replaceInURL passes each request to handler, with oldText replaced in its path and query.
-func replaceInURL(handler http.Handler, oldText, newText string) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		request.URL.Path = strings.Replace(request.URL.Path, oldText, newText, 1)
-		request.URL.RawQuery = strings.Replace(request.URL.RawQuery, oldText, newText, 1)
-		handler.ServeHTTP(writer, request)
-	})
-}
-
 func TestUnsignedHeadsHideNoPayout(t *testing.T) {
 	t.Parallel()
 	logtest.Simulate(t, func(t *testing.T) {
@@ -32,12 +24,12 @@ func TestUnsignedHeadsHideNoPayout(t *testing.T) {
 		lowered := f.log.Publish()
 		lowered.Keys["key-1"] = earlier.Keys["key-1"]
 		for name, handler := range map[string]http.Handler{
-			"parties of the fourth version": replaceInURL(view, "&signed", ""),
-			"a proxy lowers the head":       replaceInURL(lowered, "&signed", ""),
+			"parties of the fourth version": logtest.ReplaceInURL(view, "&signed", ""),
+			"a proxy lowers the head":       logtest.ReplaceInURL(lowered, "&signed", ""),
 		} {
 			t.Log(name)
 			config := Config{Keys: f.key, StateDirectory: t.TempDir()}
-			f.Serve(protocol.AllParties, replaceInURL(earlier, "&signed", ""))
+			f.Serve(protocol.AllParties, logtest.ReplaceInURL(earlier, "&signed", ""))
 			checkReport(t, runOnce(t, f.Cluster, config), earlier)
 			f.checkListed(t, "third", "second", "first")
 			f.Serve(protocol.AllParties, handler)
@@ -49,7 +41,7 @@ func TestUnsignedHeadsHideNoPayout(t *testing.T) {
 
 		// The scan would start above the key's last entry.
 		f.log.AddRequest("key-0", "other")
-		f.Serve(protocol.AllParties, replaceInURL(f.log.Publish(), "keys=key-1", "keys=key-0"))
+		f.Serve(protocol.AllParties, logtest.ReplaceInURL(f.log.Publish(), "keys=key-1", "keys=key-0"))
 		checkReport(t, runOnce(t, f.Cluster, Config{Keys: f.key}), nil, AlertUnverified)
 	})
 }
@@ -108,16 +100,75 @@ func TestProxyHidesNoChange(t *testing.T) {
 		view := f.log.Publish()
 		for _, proxy := range []http.Handler{
 			logtest.RewriteBodies(view, "/proposals/", func([]byte) []byte { return []byte(`{"indexes":[]}`) }),
-			replaceInURL(view, "from=", "from=9"),
+			logtest.ReplaceInURL(view, "from=", "from=9"),
 		} {
 			f.Serve(protocol.AllParties, proxy)
 			checkReport(t, runOnce(t, f.Cluster, config), view, AlertUnverified)
 		}
 		// A party of the fourth version ignores the parameter, and signs the whole list.
-		f.Serve(protocol.AllParties, replaceInURL(view, "from=", "ignored="))
+		f.Serve(protocol.AllParties, logtest.ReplaceInURL(view, "from=", "ignored="))
 		checkReport(t, runOnce(t, f.Cluster, config), view)
 		if expected := []string{"create-keys", "grant-keys", "freeze-keys"}; !slices.Equal(operations, expected) {
 			t.Errorf("got the changes %q, expected %q", operations, expected)
 		}
+	})
+}
+
+func TestRefusedHeadsHideNoPayout(t *testing.T) {
+	t.Parallel()
+	logtest.Simulate(t, func(t *testing.T) {
+		f := newKeyFixture(t)
+		for number := range maxScanWithoutHead {
+			f.log.AddCancellation("key-0", fmt.Sprint("filler-", number))
+		}
+		f.log.AddRequest("key-2", "busy")
+		view := f.log.Publish()
+		// The parties refuse each request with key-2, as if it had very many later entries. The scan does not reach the last entry of key-1.
+		f.Serve(protocol.AllParties, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if strings.Contains(request.URL.Query().Get("keys"), "key-2") {
+				writer.WriteHeader(http.StatusServiceUnavailable)
+			} else {
+				view.ServeHTTP(writer, request)
+			}
+		}))
+		f.key.IDs = []string{"key-1", "key-2"}
+		checkReport(t, runOnce(t, f.Cluster, Config{Keys: f.key}), view)
+		slices.Sort(f.listed)
+		f.checkListed(t, "busy", "first", "second", "third")
+
+		f.Serve(protocol.AllParties, logtest.RoutePrefix("/heads/", logtest.NewStatusHandler(http.StatusServiceUnavailable), view))
+		checkReport(t, runOnce(t, f.Cluster, Config{Keys: f.key}), view, AlertUnverified)
+		f.checkListed(t, "busy")
+	})
+}
+
+func TestSilentPartyDoesNotDelayTheHeadsOfOldParties(t *testing.T) {
+	logtest.Simulate(t, func(t *testing.T) {
+		f := newKeyFixture(t)
+		view := f.log.Publish()
+		f.Serve(protocol.AllParties, logtest.ReplaceInURL(view, "&signed", ""))
+		f.Serve(faultyPair, logtest.NewHangingHandler())
+		client, start := f.NewClient(testOptions), time.Now()
+		client.FetchSignedHeads(t.Context(), view.Size, f.key.IDs)
+		if elapsed, limit := time.Since(start), testOptions.Timeout/5; elapsed > limit {
+			t.Errorf("the request took %v of virtual time, expected at most %v", elapsed, limit)
+		}
+	})
+}
+
+func TestSlowProofOfAnUnconfirmedCheckpointDoesNotSetThePace(t *testing.T) {
+	logtest.Simulate(t, func(t *testing.T) {
+		f := newKeyFixture(t)
+		view := f.log.Publish()
+		f.Serve(protocol.AllParties, view)
+		f.Serve(faultyPair, logtest.RoutePrefix("/proof/", logtest.NewHangingHandler(), f.log.ExtendTo(1000, "a").PublishAs(faultyPair, time.Now())))
+		m, start := newTestMonitor(t, f.Cluster, Config{Keys: f.key}), time.Now()
+		runPass(t, m)
+		if elapsed, limit := time.Since(start), testOptions.Timeout; elapsed > limit {
+			t.Errorf("the pass took %v of virtual time, expected at most %v", elapsed, limit)
+		}
+		f.checkListed(t, "third", "second", "first")
+		time.Sleep(unconfirmedAlertDelay)
+		checkReport(t, runPass(t, m), view, AlertUnconfirmed)
 	})
 }

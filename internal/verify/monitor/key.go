@@ -55,7 +55,7 @@ type keyState struct {
 	IsRuleAssumed bool `json:"rule_assumed,omitempty"`
 	// RecheckIndex is the next entry of such a key to search for a listed ID without a receipt, or 0.
 	RecheckIndex uint64 `json:"recheck_index,omitempty"`
-	// NeedsFullRecheck is false if that search may end once savedKeys.Uncompared is full of later entries.
+	// NeedsFullRecheck is never set or used. A file of an earlier release can have it, and its checksum then covers it.
 	NeedsFullRecheck bool `json:"full_recheck,omitempty"`
 	// HeadIndex is the key's last entry below CompleteSize, or 0.
 	HeadIndex uint64     `json:"head_index"`

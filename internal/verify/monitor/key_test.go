@@ -119,9 +119,14 @@ func TestByzantinePartiesCannotHideOrForgeEntry(t *testing.T) {
 			}
 		}
 
-		// Two answers alone may both be false.
-		f.Serve(logtest.Quorum, logtest.RoutePrefix("/heads/", http.NotFoundHandler(), view))
+		// Two answers alone may both be false, so only a scan can find the head.
+		withoutHeads := logtest.RoutePrefix("/heads/", http.NotFoundHandler(), view)
+		f.Serve(logtest.Quorum, withoutHeads)
 		f.Serve(faultyPair, omitting)
+		checkReport(t, runOnce(t, f.Cluster, Config{Keys: f.key}), view)
+		f.checkListed(t, "fourth", "third", "second", "first")
+		f.Serve(logtest.Quorum, logtest.RoutePrefix("/tile/", http.NotFoundHandler(), withoutHeads))
+		f.Serve(faultyPair, logtest.RoutePrefix("/tile/", http.NotFoundHandler(), omitting))
 		checkReport(t, runOnce(t, f.Cluster, Config{Keys: f.key}), view, AlertUnverified)
 	})
 }

@@ -12,9 +12,11 @@ import (
 )
 
 const (
-	// keysVersion 1 had IsMatched instead of each key's rule, and no checksum or log key.
-	keysVersion  = 2
-	keysFileName = "keys.json"
+	// keysVersion 1 had IsMatched instead of each key's rule, and no checksum or log key. Version 3 adds
+	// Segments. A file without segments is written as version 2, so that the previous release can read it.
+	keysVersion                = 3
+	keysVersionWithoutSegments = 2
+	keysFileName               = "keys.json"
 	// keysSaveInterval bounds the work that a crash repeats.
 	keysSaveInterval = 10 * time.Second
 )
@@ -31,6 +33,8 @@ type savedKeys struct {
 	Unknown   []unknownPayout      `json:"unknown,omitempty"`
 	// Uncompared holds payouts that became known without a row of the payout file, until it has one.
 	Uncompared []*KeyEntry `json:"uncompared,omitempty"`
+	// Segments has the numbers of the files with further such payouts.
+	Segments []uint64 `json:"segments,omitempty"`
 	// UnterminatedID is never written. A file of version 2 can have it, and its checksum then covers it.
 	UnterminatedID json.RawMessage `json:"unterminated_id,omitempty"`
 }
@@ -63,6 +67,7 @@ func loadKeys(directory *stateDirectory, policy *receipt.Policy) (savedKeys, err
 		key.IsRuleAssumed = key.IsRuleAssumed || saved.IsMatched
 	}
 	fresh.Keys, fresh.Pending, fresh.Unknown, fresh.Uncompared = saved.Keys, saved.Pending, saved.Unknown, saved.Uncompared
+	fresh.Segments = saved.Segments
 	return fresh, nil
 }
 
@@ -103,8 +108,18 @@ func (f *keyFollower) saveKeys(directory *stateDirectory) {
 	defer f.mutex.Unlock()
 	f.savedAt = time.Now()
 	f.hasUnsavedContradiction.Store(false)
-	if directory != nil && f.emitErr == nil {
-		f.state.Checksum = f.state.computeChecksum()
-		f.saveErr = errors.Join(writeJSON(directory, keysFileName, &f.state), f.saveOutcomes(directory))
+	if directory == nil || f.emitErr != nil {
+		return
 	}
+	segmentErr := f.writeSegments()
+	f.state.Version = keysVersion
+	if len(f.state.Segments) == 0 {
+		f.state.Version = keysVersionWithoutSegments
+	}
+	f.state.Checksum = f.state.computeChecksum()
+	err := errors.Join(writeJSON(directory, keysFileName, &f.state), f.saveOutcomes(directory))
+	if err == nil {
+		err = f.removeUnusedSegments()
+	}
+	f.saveErr = errors.Join(segmentErr, err)
 }

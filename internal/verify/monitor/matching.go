@@ -15,10 +15,6 @@ const (
 	// maxTrackedUnknowns bounds the unknown payouts that a later update of the
 	// merchant's files can clear. Any further ones are only counted.
 	maxTrackedUnknowns = 1_000_000
-	// savedKeys.Uncompared keeps the newest maxUncomparedPayouts, and is trimmed to those once it has
-	// uncomparedSlack more. It can stay full, and is written at each save.
-	maxUncomparedPayouts = 100_000
-	uncomparedSlack      = maxUncomparedPayouts / 10
 )
 
 // matchingRule says which of the merchant's files make a payout known. A higher one is stricter.
@@ -156,7 +152,7 @@ func (f *keyFollower) emitEntries(entries []*KeyEntry) {
 // no Time if it was emitted as unknown before.
 func (f *keyFollower) addKnown(entry *KeyEntry) {
 	if f.files.lacksRow(entry.RequestID) {
-		f.addUncompared(entry)
+		f.state.Uncompared = append(f.state.Uncompared, entry)
 	}
 }
 
@@ -177,24 +173,6 @@ func (f *keyFollower) addUnknown(key *keyState, requestID string, index uint64, 
 	if len(f.state.Unknown) < maxTrackedUnknowns {
 		f.state.Unknown = append(f.state.Unknown, unknownPayout{key.ID, requestID, index, rowHash})
 	}
-}
-
-// addUncompared drops the payouts with the lowest indexes if there are too many. A chain is read from its head down.
-func (f *keyFollower) addUncompared(entry *KeyEntry) {
-	f.state.Uncompared = append(f.state.Uncompared, entry)
-	if len(f.state.Uncompared) >= maxUncomparedPayouts+uncomparedSlack {
-		slices.SortFunc(f.state.Uncompared, func(a, b *KeyEntry) int { return cmp.Compare(b.Index, a.Index) })
-		f.state.Uncompared = f.state.Uncompared[:maxUncomparedPayouts]
-	}
-}
-
-func (f *keyFollower) countUncomparedAbove(index uint64) (count int) {
-	for _, payout := range f.state.Uncompared {
-		if payout.Index > index {
-			count++
-		}
-	}
-	return count
 }
 
 // compareAddedRows compares each uncompared payout that the payout file lists now.

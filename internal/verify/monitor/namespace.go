@@ -75,7 +75,7 @@ func (r *namespaceReader) readEntries(ctx context.Context) error {
 }
 
 func (r *namespaceReader) scanLog(ctx context.Context, endIndex uint64) error {
-	return scanLog(ctx, r.log, r.checkpoint, r.namespace.CompleteSize, endIndex, func(firstIndex uint64, bundle [][]byte) error {
+	return r.log.ScanLog(ctx, r.checkpoint, r.namespace.CompleteSize, endIndex, func(firstIndex uint64, bundle [][]byte) error {
 		entries := make([]logclient.ChainEntry, len(bundle))
 		for offset, data := range bundle {
 			entries[offset] = logclient.ChainEntry{Index: firstIndex + uint64(offset), Data: data}

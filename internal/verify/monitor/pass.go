@@ -16,6 +16,9 @@ import (
 // maxLag is how much older than the newest a current party's checkpoint is.
 const maxLag = 10 * time.Second
 
+// unconfirmedTimeoutDivisor gives a proof that only a checkpoint's own servers can supply the time for which a poll waits for stragglers.
+const unconfirmedTimeoutDivisor = 5
+
 // pass holds the state of one poll of all parties.
 type pass struct {
 	*Monitor
@@ -86,7 +89,14 @@ func (p *pass) compareWithAccepted(other *receipt.SignedCheckpoint) comparison {
 	}
 	// No party can prove a stored unconfirmed checkpoint that none has reached, so asking would only delay the pass.
 	sources.PreferredOnly = sources.PreferredOnly || !isAccepted && sources.Preferred == 0
-	prefix, err := p.client.FetchPrefix(p.ctx, smaller.Checkpoint, larger.Checkpoint, sources)
+	ctx := p.ctx
+	if sources.PreferredOnly {
+		// Those parties may all be faulty. Without their proof the checkpoint stays unconfirmed, which raises an alert.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, p.client.GetTimeout()/unconfirmedTimeoutDivisor)
+		defer cancel()
+	}
+	prefix, err := p.client.FetchPrefix(ctx, smaller.Checkpoint, larger.Checkpoint, sources)
 	return comparison{prefix, err == nil && prefix.Root == smaller.Root, err}
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
-	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -130,8 +129,8 @@ func TestReleasedStateIsComparedWithAddedPayoutFile(t *testing.T) {
 	if len(report.Alerts) != 1 || !strings.Contains(report.Alerts[0].Detail, `"pay-2"`) || strings.Contains(report.Alerts[0].Detail, `"pay-1"`) {
 		t.Errorf("got alerts %+v, expected one that names pay-2 and not pay-1", report.Alerts)
 	}
-	if key := m.follower.keys[0]; key.RecheckIndex != key.HeadIndex || key.NeedsFullRecheck {
-		t.Errorf("got key %+v, expected a limited search from its head", key)
+	if key := m.follower.keys[0]; key.RecheckIndex != key.HeadIndex {
+		t.Errorf("got key %+v, expected a search from its head", key)
 	}
 }
 
@@ -145,7 +144,7 @@ func TestReleasedFixtureSearchesItsChainForListedPayoutWithoutReceipt(t *testing
 	defer m.Close()
 	m.follower.reloadFiles(t.Context())
 	assert.RequireNoError(t, m.follower.filesErr)
-	if key := m.follower.keys[0]; key.RecheckIndex != 83 || !key.NeedsFullRecheck {
+	if key := m.follower.keys[0]; key.RecheckIndex != 83 {
 		t.Errorf("got key %+v, expected a search of its whole chain from index 83", key)
 	}
 }
@@ -213,38 +212,24 @@ func TestReleasedStateIsComparedWithRowsAddedLater(t *testing.T) {
 	})
 }
 
-func TestRecheckEndsAtItsLimitUnlessARowLacksItsReceipt(t *testing.T) {
+func TestRecheckReadsTheWholeChain(t *testing.T) {
 	t.Parallel()
 	logtest.Simulate(t, func(t *testing.T) {
+		const otherCount = 200_000
 		f := newKeyFixture(t)
 		f.addPages(1)
 		f.key.ExpectedFile = f.setUpFiles(t)
 		view, headIndex := f.log.Publish(), f.log.Keys["key-1"].HeadIndex
-		f.Serve(protocol.AllParties, logtest.RoutePrefix(fmt.Sprintf("/chain/%d/", f.indexes[2]), http.NotFoundHandler(), view))
-		// With boundaryCount other payouts, the first page brings the list to exactly maxUncomparedPayouts.
-		const boundaryCount = maxUncomparedPayouts - protocol.ChainPageSize
-		for _, test := range []struct {
-			needsFullRecheck, expectsSecondPage bool
-			otherIndex                          uint64
-			otherCount                          int
-		}{
-			{false, false, headIndex + 1, maxUncomparedPayouts - 1},
-			{false, false, headIndex + 1, boundaryCount},
-			{false, true, headIndex + 1, boundaryCount - 1},
-			{true, true, headIndex + 1, maxUncomparedPayouts - 1},
-			{false, true, 1, maxUncomparedPayouts - 1},
-		} {
-			m := newTestMonitor(t, f.Cluster, Config{Keys: f.key})
-			key := m.follower.keys[0]
-			key.RecheckIndex, key.NeedsFullRecheck = headIndex, test.needsFullRecheck
-			m.follower.state.Uncompared = slices.Repeat([]*KeyEntry{{Index: test.otherIndex}}, test.otherCount)
-			m.follower.mutex.Lock()
-			err := m.follower.recheckChain(t.Context(), key, view.Checkpoint)
-			m.follower.mutex.Unlock()
-			expectedCount := test.otherCount + protocol.ChainPageSize
-			if hasRequestedSecondPage := err != nil; hasRequestedSecondPage != test.expectsSecondPage || len(m.follower.state.Uncompared) != expectedCount {
-				t.Errorf("%+v: got error %v and %d IDs, expected %d IDs", test, err, len(m.follower.state.Uncompared), expectedCount)
-			}
+		f.Serve(protocol.AllParties, view)
+		m := newTestMonitor(t, f.Cluster, Config{Keys: f.key})
+		key := m.follower.keys[0]
+		key.RecheckIndex = headIndex
+		m.follower.state.Uncompared = slices.Repeat([]*KeyEntry{{Index: headIndex + 1}}, otherCount)
+		m.follower.mutex.Lock()
+		defer m.follower.mutex.Unlock()
+		assert.RequireNoError(t, m.follower.recheckChain(t.Context(), key, view.Checkpoint))
+		if count, expected := len(m.follower.state.Uncompared), otherCount+protocol.ChainPageSize+len(f.indexes); count != expected {
+			t.Errorf("got %d uncompared payouts, expected %d", count, expected)
 		}
 	})
 }
@@ -290,18 +275,4 @@ func TestDamagedOrForeignReleasedStateStopsMonitor(t *testing.T) {
 		_, err := New(config)
 		assert.CheckErrorText(t, err, "another policy")
 	})
-}
-
-func TestFullListOfUncomparedPayoutsKeepsTheNewest(t *testing.T) {
-	const headIndex = 3 * maxUncomparedPayouts
-	follower, key := new(keyFollower), new(keyState)
-	for index := uint64(headIndex); index > 0; index-- {
-		follower.addUncompared(&KeyEntry{Index: index, KeyID: key.ID, RequestID: fmt.Sprint(index)})
-	}
-	if count := follower.countUncomparedAbove(headIndex - maxUncomparedPayouts); count != maxUncomparedPayouts {
-		t.Errorf("%d of the newest payouts are kept, expected %d", count, maxUncomparedPayouts)
-	}
-	if count, limit := len(follower.state.Uncompared), maxUncomparedPayouts+uncomparedSlack; count > limit {
-		t.Errorf("%d payouts are kept, expected at most %d", count, limit)
-	}
 }

@@ -16,10 +16,10 @@ const (
 	kindMissing = "entry_without_receipt"
 	kindOutside = "receipt_outside_range"
 	kindInvalid = "invalid_receipt"
+	kindVoid    = "void_payout"
 	// The remaining kinds need the intended payouts.
 	kindUnexpected = "unexpected_payout"
 	kindDifferent  = "different_payout"
-	kindVoid       = "void_payout"
 	// kindUncomparedVoid is a void entry with an intended ID and without a receipt.
 	kindUncomparedVoid = "uncompared_void_payout"
 
@@ -186,8 +186,9 @@ func (r *tableReport) writeSummary(s *Summary) error {
 	fmt.Fprintf(&text, "Entries without a receipt\t%d\n", s.MissingCount)
 	fmt.Fprintf(&text, "Receipts outside the range\t%d\nInvalid receipts\t%d\n", s.OutsideCount, s.InvalidCount)
 	fmt.Fprintf(&text, "Repeated receipts, counted once\t%d\nReceipts of other keys or submitters\t%d\n", s.RepeatedCount, s.ExcludedCount)
+	fmt.Fprintf(&text, "Void payouts\t%d\n", s.VoidCount)
 	if s.HasExpected {
-		fmt.Fprintf(&text, "Unexpected payouts\t%d\nPayouts with another message\t%d\nVoid payouts\t%d\n", s.UnexpectedCount, s.DifferentCount, s.VoidCount)
+		fmt.Fprintf(&text, "Unexpected payouts\t%d\nPayouts with another message\t%d\n", s.UnexpectedCount, s.DifferentCount)
 	} else {
 		text.WriteString("\nA receipt exists for every logged payout, a thief's too. Pass --expected to compare the log with the payouts that you intended.\n")
 	}

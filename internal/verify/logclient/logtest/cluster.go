@@ -80,6 +80,19 @@ func (c *Cluster) Serve(parties protocol.PartySet, handler http.Handler) {
 	}
 }
 
+// RecordResponse returns the response of handler, as the party whose URL request has. It uses no connection.
+func (c *Cluster) RecordResponse(handler http.Handler, request *http.Request) *httptest.ResponseRecorder {
+	var addressed protocol.PartyID
+	for _, party := range protocol.AllParties.ListMembers() {
+		if c.Genesis.GetParty(party).PublicURL == "http://"+request.URL.Host {
+			addressed = party
+		}
+	}
+	recorder := httptest.NewRecorder()
+	handler.ServeHTTP(recorder, request.WithContext(context.WithValue(context.Background(), partyKey{}, addressed)))
+	return recorder
+}
+
 // NewClient returns a client that is closed at the end of the test.
 func (c *Cluster) NewClient(options logclient.Options) *logclient.Client {
 	client, err := logclient.New(c.Policy, options)

@@ -67,3 +67,12 @@ func FlipLastBit(body []byte) []byte {
 	body[len(body)-1] ^= 1
 	return body
 }
+
+// ReplaceInURL passes each request to handler, with oldText replaced in its path and query.
+func ReplaceInURL(handler http.Handler, oldText, newText string) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		request.URL.Path = strings.Replace(request.URL.Path, oldText, newText, 1)
+		request.URL.RawQuery = strings.Replace(request.URL.RawQuery, oldText, newText, 1)
+		handler.ServeHTTP(writer, request)
+	})
+}
