@@ -64,10 +64,10 @@ func TestCheckerRequiresFiveApprovalsAfterNewRules(t *testing.T) {
 	proposal := proposeAt(startTime, activateNewest)
 	withFour := (&ApprovedProposal{proposal, collectApprovals(proposal, protocol.Quorum-1)}).MarshalEntries(startTimeMS)
 	for expected, entries := range map[string][][]byte{
-		"type 1 follows the rules entry of block version 5":                   slices.Concat(rules, request),
-		"activates block version 0, but the preceding entry starts version 5": slices.Concat(rules, marshalEntries(FreezeKeys([]string{"a"}))),
-		"activates block version 6, but the preceding entry starts version 5": slices.Concat(rules, marshalEntries(ActivateRules(6, 0))),
-		"activates block version 5, but the preceding entry starts version 0": slices.Concat(rules, activation, marshalEntries(activateNewest)),
+		"type 1 follows the rules entry of block version 6":                   slices.Concat(rules, request),
+		"activates block version 0, but the preceding entry starts version 6": slices.Concat(rules, marshalEntries(FreezeKeys([]string{"a"}))),
+		"activates block version 7, but the preceding entry starts version 6": slices.Concat(rules, marshalEntries(ActivateRules(7, 0))),
+		"activates block version 6, but the preceding entry starts version 0": slices.Concat(rules, activation, marshalEntries(activateNewest)),
 		"has 4 approvals": slices.Concat(rules, withFour),
 	} {
 		remaining, err := checkLog(slices.Concat(buildValidLog(), entries))

@@ -36,11 +36,14 @@ const (
 	// BlockVersion5 treats the spellings of a UUID as one request ID, and requires a
 	// replacement to follow its first payout. Five operators activate it.
 	BlockVersion5 = 5
+	// BlockVersion6 finds every spelling of an earlier UUID too, and restricts who may replace
+	// a payout. docs/design/upgrades.md lists all its rules. Five operators activate it.
+	BlockVersion6 = 6
 	// MinProposedBlockVersion is the lowest version that a party proposes or notarizes.
 	// Blocks of earlier versions are still parsed, finalized and applied.
 	MinProposedBlockVersion = BlockVersion4
 	// MaxBlockVersion is the highest version whose rules this program knows.
-	MaxBlockVersion = BlockVersion5
+	MaxBlockVersion = BlockVersion6
 )
 
 // DecodeRulesVersion returns the block version in an optional field of a message or a

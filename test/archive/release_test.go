@@ -20,12 +20,12 @@ import (
 	"github.com/purlane/custody/test/suite"
 )
 
-// Each party has moved its first segment away with the last release's `store archive`.
+// Each party has moved its first segment away with `store archive` of release 9c60989.
 func TestArchiveOfLastRelease(t *testing.T) {
 	suite.RequireFull(t)
 	cluster.RunInParallel(t)
 	const archivedHeight, owner, rebuilt = storage.SegmentSize - 1, protocol.PartyID(1), protocol.PartyID(7)
-	release, archives := cluster.GetReleaseProgram(t, "./cmd/custody"), t.TempDir()
+	release, archives := cluster.GetProgramOfCommit(t, cluster.Version4ReleaseCommit, "./cmd/custody"), t.TempDir()
 	options := devnet.Options{Directory: t.TempDir(), BasePort: cluster.ReservePorts(t), KeyCount: keyCount, Executable: release, KeepsRules: true}
 	c := archivingCluster{cluster.Start(t, options)}
 	assert.RequireNoError(t, c.Stop())

@@ -90,7 +90,7 @@ func TestSpellingsOfAUUIDArePaidOnce(t *testing.T) {
 	if suite.IsFull() {
 		gateway := p.running.Gateway
 		cluster.RequireNoError(t, gateway.Stop())
-		gateway.Command[0] = cluster.GetReleaseProgram(t, "./cmd/custody")
+		gateway.Command[0] = cluster.GetProgramOfCommit(t, cluster.Version4ReleaseCommit, "./cmd/custody")
 		cluster.RequireNoError(t, gateway.Start())
 		p.requireOtherSpelling(withoutHyphens, debt.RequestID, false)
 	}

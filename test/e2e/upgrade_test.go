@@ -39,6 +39,7 @@ var (
 	secondFixture = flag.String("fixture-6d969cb", "testdata/6d969cb.tar.zst", "a result of testdata/create-6d969cb.sh")
 	thirdFixture  = flag.String("fixture-97c0637", "testdata/97c0637.tar.zst", "a result of testdata/create-fixture.sh")
 	fourthFixture = flag.String("fixture-9c60989", "testdata/9c60989.tar.zst", "a result of testdata/create-fixture.sh")
+	fifthFixture  = flag.String("fixture-de5420b", "testdata/de5420b.tar.zst", "a result of testdata/create-fixture.sh")
 )
 
 // upgradedCluster runs this build on the directory that an earlier version left.
@@ -103,6 +104,13 @@ func TestUpgradeFrom9c60989(t *testing.T) {
 	suite.RequireFull(t)
 	cluster.RunInParallel(t)
 	checkFixture(t, *fourthFixture, 11500)
+}
+
+// TestUpgradeFromDe5420b does the same for the fifth version, whose rules were active from the start.
+func TestUpgradeFromDe5420b(t *testing.T) {
+	suite.RequireFull(t)
+	cluster.RunInParallel(t)
+	checkFixture(t, *fifthFixture, 18300)
 }
 
 // checkFixture upgrades a result of testdata/create-fixture.sh, whose log holds the addresses from basePort.

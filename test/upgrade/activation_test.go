@@ -22,7 +22,7 @@ import (
 
 var (
 	unreadyPartyPattern = regexp.MustCompile(`(?m)^  (party-\d): `)
-	lateDowngradeLine   = regexp.MustCompile(`block has version 5|snapshot is malformed`)
+	lateDowngradeLine   = regexp.MustCompile(`block has version 6|snapshot is malformed|the rules of block version 6, but this program knows only`)
 	divergenceLine      = regexp.MustCompile(`(?m)^.*(diverge|forged).*$`)
 )
 
@@ -87,9 +87,9 @@ func (r *run) rejoinExcludedParties(excluded protocol.PartySet) {
 	r.KillParties(excluded)
 	r.exemptLogs(excluded)
 	for _, id := range excluded.ListMembers() {
-		r.GetParty(id).Replica.Command[0] = current.getBinary(r.t)
+		r.GetParty(id).Replica.Command[0] = r.getBinary(current)
 	}
-	r.GetParty(excluded.ListMembers()[0]).Signers[0].Command[0] = current.getBinary(r.t)
+	r.GetParty(excluded.ListMembers()[0]).Signers[0].Command[0] = r.getBinary(current)
 	r.logStep("upgrading %s", excluded)
 	r.StartParties(r.t, excluded)
 	r.waitUntilComplete(excluded)
@@ -127,7 +127,7 @@ func (r *run) electLeader(candidates protocol.PartySet) {
 func TestExcludedPartiesRejoin(t *testing.T) {
 	suite.RequireFull(t)
 	cluster.RunInParallelUnderLoad(t)
-	profile := testProfile
+	profile := newTestProfile(version4Release)
 	profile.hasLongHistory = true
 	r := startRun(t, profile)
 	stopLoads := r.startLoads(r.Client, r.NewClient(t, nil), testRate, 1)
@@ -184,7 +184,7 @@ func TestActivationSurvivesKills(t *testing.T) {
 	for _, roundTripCount := range []time.Duration{3, 4, 5, 6, 7, 8} {
 		t.Run(fmt.Sprintf("after-%d-round-trips", roundTripCount), func(t *testing.T) {
 			cluster.RunInParallelUnderLoad(t)
-			profile := testProfile
+			profile := newTestProfile(version4Release)
 			profile.roundTrip = 60 * time.Millisecond // It then outweighs the scheduling delays.
 			startRun(t, profile).killDuringActivation(roundTripCount * profile.roundTrip)
 		})

@@ -66,7 +66,7 @@ func (r *run) compareSnapshots(id protocol.PartyID) {
 }
 
 // compareStores kills a party of each version. The release's `store check` must derive the published
-// log from the store of currentParty, and both must have stored the same blocks of version 4.
+// log from the store of currentParty, and both must have stored the same blocks of the release's version.
 func (r *run) compareStores(releaseParty, currentParty protocol.PartyID) {
 	r.logStep("comparing the stores of %s and %s", releaseParty, currentParty)
 	pair := protocol.NewPartySet(releaseParty, currentParty)
@@ -95,8 +95,8 @@ func (r *run) readBlocks(id protocol.PartyID) (encodings [][]byte) {
 	for height := r.firstHeight; height <= store.GetHeight(); height++ {
 		finalized, frames, err := store.ReadFrames(height)
 		cluster.RequireNoError(r.t, err)
-		if finalized.Block.Version != protocol.BlockVersion4 {
-			r.t.Fatalf("block %d of %s has version %d, expected %d", height, id, finalized.Block.Version, protocol.BlockVersion4)
+		if finalized.Block.Version != r.profile.release.rulesVersion {
+			r.t.Fatalf("block %d of %s has version %d, expected %d", height, id, finalized.Block.Version, r.profile.release.rulesVersion)
 		}
 		encodings = append(encodings, slices.Concat(finalized.Block.Marshal(), slices.Concat(frames...)))
 	}

@@ -38,7 +38,7 @@ const (
 func TestReleaseGatewayKeepsFairShare(t *testing.T) {
 	suite.RequireFull(t)
 	cluster.RunInParallelUnderLoad(t)
-	profile := testProfile
+	profile := newTestProfile(version4Release)
 	profile.usesTap = false
 	r := startRun(t, profile)
 	r.upgradeAtOnce(protocol.AllParties)
@@ -63,7 +63,7 @@ func (r *run) checkKeyCreation(keyID string) {
 }
 
 // checkNewRefusals requires that the release's gateway gives a definitive
-// answer to each request that only the activated rules refuse.
+// answer to each request that the rules refuse from block version 5 on.
 func (r *run) checkNewRefusals() {
 	signed := cluster.NewRequest(0)
 	signed.RequestID = "0b9e3c1e-7a52-4d6f-9c11-5f2a8d4e6b70"
@@ -90,7 +90,7 @@ func (r *run) startCurrentGateway() *gatewayclient.Client {
 	cluster.RequireNoError(r.t, os.WriteFile(configPath, config.MarshalTOML(&file), 0o600))
 	process := &devnet.Process{
 		Name: "current-gateway", LogFile: r.getPath("logs/current-gateway.log"),
-		Command: []string{current.getBinary(r.t), "gateway", "--config", configPath},
+		Command: []string{r.getBinary(current), "gateway", "--config", configPath},
 	}
 	cluster.RequireNoError(r.t, process.Start())
 	gateway := gatewayclient.New("http://"+file.ListenAddress, r.Token)

@@ -8,11 +8,11 @@ import (
 	"github.com/purlane/custody/test/suite"
 )
 
-// The release's gateway derives no keys, so the parties describe a derived key to it as an independent one.
+// The gateway of version4Release derives no keys, so the parties describe a derived key to it as an independent one.
 func TestReleaseGatewaySignsWithADerivedKey(t *testing.T) {
 	suite.RequireFull(t)
 	cluster.RunInParallel(t)
-	r := startRun(t, testProfile)
+	r := startRun(t, newTestProfile(version4Release))
 	r.upgradeAtOnce(protocol.AllParties)
 	r.submitActivation(r.approveActivation(0), protocol.AllParties)
 	cluster.RequireNoError(t, r.CreateDerivedKeys(t.Context(), 2))

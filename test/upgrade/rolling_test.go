@@ -61,13 +61,21 @@ func (r *run) runRollingUpgrade(checks stageChecks) {
 	r.failPair(downgraded)
 }
 
-func TestRollingUpgrade(t *testing.T) {
+func TestRollingUpgrade(t *testing.T) { checkRollingUpgrade(t, lastRelease) }
+
+func TestRollingUpgradeFromVersion4(t *testing.T) { checkRollingUpgrade(t, version4Release) }
+
+func checkRollingUpgrade(t *testing.T, from releaseInfo) {
 	suite.RequireFull(t)
 	cluster.RunInParallelUnderLoad(t)
-	profile := testProfile
+	profile := newTestProfile(from)
 	profile.hasLongHistory = true
 	r := startRun(t, profile)
 	readers := r.newReaders()
+	checkOldVerdicts := r.checkNewRefusals
+	if from == version4Release {
+		checkOldVerdicts = readers.checkPrivatePayoutIsRefused
+	}
 	stopLoads := r.startLoads(r.Client, r.startCurrentGateway(), testRate, 1)
 	readers.checkCommands(release)
 	readers.checkCommands(current)
@@ -77,12 +85,12 @@ func TestRollingUpgrade(t *testing.T) {
 			r.requireUnready(outdated)
 			readers.checkCommands(current)
 			readers.checkVoid()
-			readers.checkPrivatePayoutIsRefused()
+			checkOldVerdicts()
 			r.checkKeyCreation("mixed-key")
 		},
 		checkDowngraded: func(downgraded, rebuilt protocol.PartyID) {
 			r.requireUnready(protocol.NewPartySet(downgraded))
-			readers.checkPrivatePayoutIsRefused()
+			checkOldVerdicts()
 			r.compareStores(downgraded, rebuilt)
 			r.downgradeParty(rebuilt)
 			r.failPair(rebuilt)
@@ -94,7 +102,11 @@ func TestRollingUpgrade(t *testing.T) {
 	readers.checkVoid()
 	r.checkKeyCreation("activated-key")
 	r.checkNewRefusals()
-	readers.checkReleaseRejectsPrivatePayout()
+	if from == version4Release {
+		readers.checkReleaseRejectsPrivatePayout()
+	} else {
+		readers.checkOutdatedCommands()
+	}
 	r.checkLateDowngrade(1)
 	r.requireNoMiss(stopLoads())
 	r.finishRun()
@@ -103,7 +115,7 @@ func TestRollingUpgrade(t *testing.T) {
 // BenchmarkRollingUpgrade sends half of the load through the release's gateway and half through
 // this version's SDK. It prints one line of JSON. Run it with -benchtime 1x.
 func BenchmarkRollingUpgrade(b *testing.B) {
-	r := startRun(b, profile{keyCount: devnet.DefaultKeyCount, roundTrip: *benchmarkRoundTrip, faultDuration: 3 * time.Second, hasLongHistory: true})
+	r := startRun(b, profile{release: lastRelease, keyCount: devnet.DefaultKeyCount, roundTrip: *benchmarkRoundTrip, faultDuration: 3 * time.Second, hasLongHistory: true})
 	stopLoads := r.startLoads(r.Client, r.NewClient(b, nil), *benchmarkRate, *benchmarkBatchSize)
 	time.Sleep(r.profile.faultDuration)
 	r.runRollingUpgrade(stageChecks{checkMixed: func(protocol.PartySet) {}, checkDowngraded: func(_, _ protocol.PartyID) {}})

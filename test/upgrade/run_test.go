@@ -32,11 +32,23 @@ const (
 	current version = "current"
 )
 
-func (v version) getBinary(t testing.TB) string {
+// releaseInfo describes the program that a run calls release.
+type releaseInfo struct {
+	commit       string
+	rulesVersion uint8
+}
+
+var (
+	lastRelease = releaseInfo{cluster.ReleaseCommit, protocol.BlockVersion5}
+	// version4Release skips a version when it upgrades. Its replicas keep running under rules that they lack.
+	version4Release = releaseInfo{cluster.Version4ReleaseCommit, protocol.BlockVersion4}
+)
+
+func (r *run) getBinary(v version) string {
 	if v == release {
-		return cluster.GetReleaseProgram(t, "./cmd/custody")
+		return cluster.GetProgramOfCommit(r.t, r.profile.release.commit, "./cmd/custody")
 	}
-	return cluster.GetBinary(t)
+	return cluster.GetBinary(r.t)
 }
 
 // Lines of a replica's log.
@@ -49,6 +61,7 @@ var (
 
 // profile is the size of a run.
 type profile struct {
+	release   releaseInfo
 	keyCount  int
 	roundTrip time.Duration
 	// faultDuration is the least time for which a pair of parties fails.
@@ -59,7 +72,9 @@ type profile struct {
 	usesTap bool
 }
 
-var testProfile = profile{keyCount: cluster.KeyCount, roundTrip: 20 * time.Millisecond, faultDuration: time.Second, usesTap: true}
+func newTestProfile(release releaseInfo) profile {
+	return profile{release: release, keyCount: cluster.KeyCount, roundTrip: 20 * time.Millisecond, faultDuration: time.Second, usesTap: true}
+}
 
 // testRate is the sum of a test's loads, in requests per second.
 const testRate = 100
@@ -90,14 +105,14 @@ type run struct {
 func startRun(t testing.TB, profile profile) *run {
 	r := &run{t: t, profile: profile, directory: t.TempDir(), random: rand.New(rand.NewPCG(*seed, 0))}
 	options := devnet.Options{
-		Directory: r.directory, Executable: release.getBinary(t), BasePort: cluster.ReservePorts(t),
-		KeyCount: profile.keyCount, RoundTrip: profile.roundTrip, LinkProxies: true, KeepsRules: true,
+		Directory: r.directory, Executable: r.getBinary(release), BasePort: cluster.ReservePorts(t),
+		KeyCount: profile.keyCount, RoundTrip: profile.roundTrip, LinkProxies: true, RulesVersion: profile.release.rulesVersion,
 	}
-	current.getBinary(t) // A build during the run would take the cores from the load.
+	r.getBinary(current) // A build during the run would take the cores from the load.
 	if profile.hasLongHistory {
 		cluster.RequireNoError(t, cluster.Start(t, options).Stop())
 		cluster.Command{Arguments: []string{
-			cluster.GetReleaseProgram(t, "./test/largelog/logtool"), "extend", "--dir", r.directory, "--payouts", "--discard-messages",
+			cluster.GetProgramOfCommit(t, profile.release.commit, "./test/largelog/logtool"), "extend", "--dir", r.directory, "--payouts", "--discard-messages",
 			"--keys", strconv.Itoa(r.countLoadKeys()), "--requests", strconv.Itoa(historyRequestCount),
 		}}.RequireSuccess(t)
 	}
@@ -149,7 +164,7 @@ func (r *run) countLoadKeys() int { return r.profile.keyCount - 1 }
 
 // newCommand returns a command of v that runs in the cluster's directory.
 func (r *run) newCommand(v version, arguments ...string) cluster.Command {
-	return cluster.Command{Arguments: append([]string{v.getBinary(r.t)}, arguments...), Directory: r.directory}
+	return cluster.Command{Arguments: append([]string{r.getBinary(v)}, arguments...), Directory: r.directory}
 }
 
 func (r *run) getPath(name string) string { return filepath.Join(r.directory, name) }

@@ -17,7 +17,7 @@ func (r *run) installVersion(v version, id protocol.PartyID, processes ...*devne
 	for _, process := range processes {
 		r.logStep("installing the %s version as %s", v, process.Name)
 		cluster.RequireNoError(r.t, process.Stop())
-		process.Command[0] = v.getBinary(r.t)
+		process.Command[0] = r.getBinary(v)
 	}
 	r.restartIntactParties(protocol.NewPartySet(id))
 }
@@ -130,7 +130,7 @@ func (r *run) upgradeAtOnce(parties protocol.PartySet) {
 	for _, id := range parties.ListMembers() {
 		for _, process := range r.GetParty(id).ListProcesses() {
 			cluster.RequireNoError(r.t, process.Stop())
-			process.Command[0] = current.getBinary(r.t)
+			process.Command[0] = r.getBinary(current)
 		}
 	}
 	r.restartIntactParties(parties)

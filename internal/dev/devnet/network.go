@@ -111,9 +111,9 @@ func (n *Network) startCluster(ctx context.Context) (err error) {
 	if err := n.directory.replaceFiles(setup.PolicyFileName, n.Policy, ".", gatewayDirectory); err != nil {
 		return err
 	}
-	if !n.options.KeepsRules {
-		if err := n.ActivateRules(ctx, 0); err != nil {
-			return fmt.Errorf("activate the newest rules: %w", errors.Join(err, context.Cause(ctx)))
+	if version := n.options.getRulesVersion(); governance.NeedsActivation(version) {
+		if err := n.ActivateVersion(ctx, version, 0); err != nil {
+			return fmt.Errorf("activate the rules of version %d: %w", version, errors.Join(err, context.Cause(ctx)))
 		}
 	}
 	if err := n.createKeys(ctx); err != nil {
@@ -172,11 +172,16 @@ func (n *Network) startParties() error {
 	return nil
 }
 
-// ActivateRules starts the newest rules, unless they are active, and returns once a public
-// log shows them. It leaves the readiness of the parties to the caller.
+// ActivateRules is ActivateVersion for the newest rules.
 func (n *Network) ActivateRules(ctx context.Context, excluded protocol.PartySet) error {
+	return n.ActivateVersion(ctx, protocol.MaxBlockVersion, excluded)
+}
+
+// ActivateVersion starts the rules of blockVersion, unless they are active, and returns once a public
+// log shows them. It leaves the readiness of the parties to the caller.
+func (n *Network) ActivateVersion(ctx context.Context, blockVersion uint8, excluded protocol.PartySet) error {
 	proposal, err := governance.NewProposal(n.Genesis, time.Now().Add(governance.MaxProposalLifetime-time.Hour),
-		governance.ActivateRules(protocol.MaxBlockVersion, excluded))
+		governance.ActivateRules(blockVersion, excluded))
 	if err != nil {
 		return err
 	}

@@ -61,6 +61,8 @@ type Options struct {
 	Executable string
 	// KeepsRules leaves the cluster's rules as they are. By default Start activates the newest.
 	KeepsRules bool
+	// RulesVersion, unless 0, is the block version that Start activates instead of the newest.
+	RulesVersion uint8
 	// EditParty, if set, may change each party's plan before anything starts.
 	EditParty func(*PartyPlan) error
 	Logger    *slog.Logger
@@ -122,4 +124,12 @@ func (o *Options) normalizeFields() (err error) {
 	}
 	o.Directory, err = filepath.Abs(o.Directory)
 	return err
+}
+
+// getRulesVersion returns the block version that the cluster has at least after Start.
+func (o *Options) getRulesVersion() uint8 {
+	if o.KeepsRules {
+		return protocol.MinProposedBlockVersion
+	}
+	return cmp.Or(o.RulesVersion, protocol.MaxBlockVersion)
 }

@@ -107,8 +107,8 @@ func (n *Network) CheckParty(ctx context.Context, id protocol.PartyID) error {
 		return fmt.Errorf("%s: %w", id, err)
 	case !report.Ready || report.Stale:
 		return fmt.Errorf("%s is in recovery phase %q, stale: %t", id, report.Recovery, report.Stale)
-	case !n.options.KeepsRules && report.RulesVersion < protocol.MaxBlockVersion:
-		return fmt.Errorf("%s has the rules of version %d, expected %d", id, report.RulesVersion, protocol.MaxBlockVersion)
+	case report.RulesVersion < n.options.getRulesVersion():
+		return fmt.Errorf("%s has the rules of version %d, expected %d", id, report.RulesVersion, n.options.getRulesVersion())
 	case report.KeyCount < keyCount:
 		return fmt.Errorf("%s has %d of %d keys", id, report.KeyCount, keyCount)
 	case report.SignerCount < len(party.Signers):

@@ -49,8 +49,8 @@ func TestReadinessNamesEachPartyAndItsReason(t *testing.T) {
 
 func TestRulesLineSaysWhatToDoNext(t *testing.T) {
 	for expected, test := range map[string]struct{ active, supportedByLast uint8 }{
-		"version 4 are active. Not ready for version 5: party-7.":   {4, 4},
-		"version 4 are active. All parties are ready for version 5": {4, 5},
+		"version 4 are active. Not ready for version 6: party-7.":   {4, 4},
+		"version 4 are active. All parties are ready for version 6": {4, 6},
 		"too old for them at party-7.":                              {5, 4},
 		"upgrade it":                                                {protocol.MaxBlockVersion + 1, 4},
 	} {

@@ -36,7 +36,7 @@ func TestReadersRequireTheApprovalsOfNewRules(t *testing.T) {
 		}
 		requireSuccess()
 		log.AddEntries(activation[0])
-		requireErrors("ends with the rules entry of block version 5, expected its activation with 5 approvals")
+		requireErrors("ends with the rules entry of block version 6, expected its activation with 5 approvals")
 		log.AddEntries(activation[1:]...)
 		log.AddRequest("key-0", "new")
 		requireSuccess()

@@ -4,9 +4,9 @@
 # Builds COMMIT, which is 97c0637 or later, and archives a cluster of it that was killed under load,
 # with a bank's ledger and the state of a monitor and an audit. The cluster has had a limit, a void,
 # a refresh, a freeze and then a snapshot. Its secrets protect nothing. Its log holds its addresses,
-# so it runs only on the ports from BASE_PORT: 11400 for 97c0637, and 11500 for 9c60989.
+# so it runs only on the ports from BASE_PORT: 11400 for 97c0637, 11500 for 9c60989, and 18300 for de5420b.
 #
-# With an EMPTY_BLOCK_COUNT of 151000, parties 1 to 4 also archive their first messages.
+# With an EMPTY_BLOCK_COUNT of 151000 and a COMMIT that has `store archive`, parties 1 to 4 also archive their first messages.
 # That directory is too large to store; pass it to the test with -fixture-COMMIT.
 set -euo pipefail
 commit=$1 base_port=$2 empty_block_count=${3:-3500} source=$(mktemp -d) directory=$(mktemp -d)
@@ -83,7 +83,9 @@ sign_row() {
   sign_row 'refreshed,key-0,480,JPY,Example KK,,DE89370400440532013000,BANKDEFF'
   custody bank accept --state ledger --last-batch 1 receipts.jsonl
   apply_proposal freeze-keys key-2
-  for N in 1 2 3 4; do custody store archive --config party-$N/replica.toml --before "$(date -d tomorrow +%F)" --to "archive-$N"; done
+  if [[ $(custody store --help) == *'store archive'* ]]; then
+    for N in 1 2 3 4; do custody store archive --config party-$N/replica.toml --before "$(date -d tomorrow +%F)" --to "archive-$N"; done
+  fi
 
   # A snapshot is due at each multiple of 4,096 blocks.
   snapshot_height=$((($(get_status height) / 4096 + 1) * 4096))
