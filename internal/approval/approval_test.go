@@ -303,3 +303,50 @@ func BenchmarkVerifySection(b *testing.B) {
 		})
 	}
 }
+
+// repeatSignatures returns a section of one batch that has the signatures of approvals in turn, up to the limit.
+func repeatSignatures(messages [][]byte, approvals ...*Approval) []byte {
+	var builder SectionBuilder
+	for position, message := range messages {
+		builder.AddRequest(position, message, approvals[:1])
+	}
+	for batch := builder.batches[0]; len(batch.signatures) < MaxSectionSignatures; {
+		batch.signatures = append(batch.signatures, approvals[len(batch.signatures)%len(approvals)].signature)
+	}
+	return builder.Encode()
+}
+
+// The questions run on the goroutine that applies the blocks, several times for each request.
+func TestQuestionsReadNoSignatureAfterTheFirst(t *testing.T) {
+	messages, approvers := buildMessages("payout", 8), listTestApprovers(MaxApprovers)
+	evidence := verifyAll(repeatSignatures(messages, signMessages(t, 0, testCluster, testExpiry, messages), signMessages(t, 1, testCluster, testExpiry, messages)), buildRequests(messages))
+	for position := range messages {
+		if count, defect := evidence.CountApprovers(position, approvers, testTimeMS), evidence.FindDefect(position, approvers, testTimeMS); count != 2 || defect != nil {
+			t.Fatalf("request %d has %d approvers and the defect %v, expected 2 and none", position, count, defect)
+		}
+		clear(evidence.batchesByPosition[0][0].signatures)
+	}
+}
+
+func TestEvidenceAnswersForEachBlockTime(t *testing.T) {
+	messages, approvers := buildMessages("payout", 2), listTestApprovers(2)
+	evidence := verifyAll(repeatSignatures(messages, signMessages(t, 0, testCluster, testExpiry, messages), signMessages(t, 1, testCluster, testTime, messages)), buildRequests(messages))
+	for _, delayMS := range []uint64{0, 1, 0} {
+		count, defect := evidence.CountApprovers(1, approvers, testTimeMS+delayMS), evidence.FindDefect(1, approvers, testTimeMS+delayMS)
+		if count != 2-int(delayMS) || (defect != nil) != (delayMS > 0) {
+			t.Errorf("after %d ms the request has %d approvers and the defect %v", delayMS, count, defect)
+		}
+	}
+}
+
+// BenchmarkRepeatedSignatures asks what a state machine asks about one refused request with two owners.
+func BenchmarkRepeatedSignatures(b *testing.B) {
+	messages, approvers := buildMessages("payout", 8), listTestApprovers(MaxApprovers)
+	evidence := verifyAll(repeatSignatures(messages, signMessages(b, MaxApprovers-1, testCluster, testExpiry, messages)), buildRequests(messages))
+	for b.Loop() {
+		for range 3 {
+			evidence.CountApprovers(0, approvers, testTimeMS)
+		}
+		_ = evidence.FindDefect(0, approvers, testTimeMS)
+	}
+}

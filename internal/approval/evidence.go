@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math/bits"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/crypto/cryptobyte"
 
@@ -20,11 +20,23 @@ const MaxApprovers = 16
 
 var errMalformedSection = errors.New("the envelope's approvals are malformed")
 
-// Evidence says who has signed each request of an envelope. It is immutable.
-// A nil Evidence has no approvals.
+// Evidence says who has signed each request of an envelope. It is safe for concurrent use, and the cost of
+// a question does not depend on the number of signatures. A nil Evidence has no approvals.
 type Evidence struct {
 	// batchesByPosition is nil if the section is malformed.
 	batchesByPosition [][]*checkedBatch
+	// signatures are in the order of the section, which numbers the members of each signatureSet.
+	signatures []*signature
+	byApprover map[PublicKey]*signatureSet
+	// valid has the signatures that verify, and whose batch's proof does.
+	valid signatureSet
+	// usable caches the result of selectUsable, since all requests of an envelope have one block time.
+	usable atomic.Pointer[usableSignatures]
+}
+
+type usableSignatures struct {
+	timestampMS uint64
+	members     signatureSet
 }
 
 type checkedBatch struct {
@@ -32,8 +44,7 @@ type checkedBatch struct {
 	signatures []signature
 	runs       []run
 	proof      []byte
-	// isValid says of each signature whether it and the proof verify.
-	isValid []bool
+	members    signatureSet
 }
 
 // VerifySection checks the proofs and signatures in the section of an envelope with these requests. It
@@ -56,26 +67,35 @@ func VerifySection(clusterID protocol.Digest, section []byte, requests []protoco
 		}
 		return requests[position].GetMessage()
 	})
+	evidence := &Evidence{batchesByPosition: batchesByPosition, byApprover: map[PublicKey]*signatureSet{}}
 	var signed []curve.SignedMessage
-	var results []*bool
+	var signedNumbers []int
 	for _, batch := range batches {
-		batch.isValid = make([]bool, len(batch.signatures))
 		for i := range batch.signatures {
-			if signature := &batch.signatures[i]; isApprover(signature.approver) {
+			signature, number := &batch.signatures[i], len(evidence.signatures)
+			evidence.signatures = append(evidence.signatures, signature)
+			batch.members.addNumber(number)
+			if evidence.byApprover[signature.approver] == nil {
+				evidence.byApprover[signature.approver] = new(signatureSet)
+			}
+			evidence.byApprover[signature.approver].addNumber(number)
+			if isApprover(signature.approver) {
 				input := buildSigningInput(clusterID, signature.expiryMS, batch.treeHead)
-				signed, results = append(signed, curve.SignedMessage{PublicKey: signature.approver, Message: input, Signature: signature.value[:]}), append(results, &batch.isValid[i])
+				signed, signedNumbers = append(signed, curve.SignedMessage{PublicKey: signature.approver, Message: input, Signature: signature.value[:]}), append(signedNumbers, number)
 			}
 		}
 	}
 	for i, isValid := range curve.VerifySignatures(signed) {
-		*results[i] = isValid
-	}
-	for _, batch := range batches {
-		if slices.Contains(batch.isValid, true) && !batch.verifyProof(leaves) {
-			clear(batch.isValid)
+		if isValid {
+			evidence.valid.addNumber(signedNumbers[i])
 		}
 	}
-	return &Evidence{batchesByPosition}
+	for _, batch := range batches {
+		if evidence.valid.intersectWith(batch.members) != (signatureSet{}) && !batch.verifyProof(leaves) {
+			evidence.valid = evidence.valid.subtractSet(batch.members)
+		}
+	}
+	return evidence
 }
 
 func parseSection(section cryptobyte.String, requestCount int) (batches []*checkedBatch, batchesByPosition [][]*checkedBatch, err error) {
@@ -148,27 +168,46 @@ func (b *checkedBatch) verifyProof(leaves [][32]byte) bool {
 	return err == nil
 }
 
-func (e *Evidence) listBatches(position int) []*checkedBatch {
-	if e == nil || e.batchesByPosition == nil {
-		return nil
+// selectCovering returns the signatures that claim to cover the request at position.
+func (e *Evidence) selectCovering(position int) (covering signatureSet) {
+	if e != nil && e.batchesByPosition != nil {
+		for _, batch := range e.batchesByPosition[position] {
+			covering = covering.uniteWith(batch.members)
+		}
 	}
-	return e.batchesByPosition[position]
+	return covering
+}
+
+// selectUsable returns the valid signatures that count in a block with the given time.
+func (e *Evidence) selectUsable(timestampMS uint64) signatureSet {
+	if cached := e.usable.Load(); cached != nil && cached.timestampMS == timestampMS {
+		return cached.members
+	}
+	var current signatureSet
+	for number, signature := range e.signatures {
+		if signature.isCurrent(timestampMS) {
+			current.addNumber(number)
+		}
+	}
+	usable := &usableSignatures{timestampMS, e.valid.intersectWith(current)}
+	e.usable.Store(usable)
+	return usable.members
 }
 
 // CountApprovers returns how many of approvers, which are distinct and at most MaxApprovers, have
-// approved the request at position for a block with the given time. It allocates nothing.
-func (e *Evidence) CountApprovers(position int, approvers []PublicKey, timestampMS uint64) int {
-	var approved uint16
-	for _, batch := range e.listBatches(position) {
-		for i := range batch.signatures {
-			if signature := &batch.signatures[i]; batch.isValid[i] && signature.isCurrent(timestampMS) {
-				if member := slices.Index(approvers, signature.approver); member >= 0 {
-					approved |= 1 << member
-				}
-			}
+// approved the request at position for a block with the given time. It allocates only when that time changes.
+func (e *Evidence) CountApprovers(position int, approvers []PublicKey, timestampMS uint64) (count int) {
+	covering := e.selectCovering(position)
+	if covering == (signatureSet{}) {
+		return 0
+	}
+	usable := covering.intersectWith(e.selectUsable(timestampMS))
+	for _, approver := range approvers {
+		if own := e.byApprover[approver]; own != nil && own.intersectWith(usable) != (signatureSet{}) {
+			count++
 		}
 	}
-	return bits.OnesCount16(approved)
+	return count
 }
 
 // FindDefect says why CountApprovers ignores an approval of the request, and returns nil if it
@@ -177,21 +216,24 @@ func (e *Evidence) FindDefect(position int, approvers []PublicKey, timestampMS u
 	if e != nil && e.batchesByPosition == nil {
 		return errMalformedSection
 	}
-	var foreign *signature
-	for _, batch := range e.listBatches(position) {
-		for i := range batch.signatures {
-			switch signature := &batch.signatures[i]; {
-			case !slices.Contains(approvers, signature.approver):
-				foreign = cmp.Or(foreign, signature)
-			case !batch.isValid[i]:
-				return signature.describeMismatch()
-			case !signature.isCurrent(timestampMS):
-				return signature.checkTime(timestampMS)
-			}
+	covering := e.selectCovering(position)
+	if covering == (signatureSet{}) {
+		return nil
+	}
+	var listed signatureSet
+	for _, approver := range approvers {
+		if own := e.byApprover[approver]; own != nil {
+			listed = listed.uniteWith(*own)
 		}
 	}
-	if foreign != nil {
-		return fmt.Errorf("%s is not one of the approvers", foreign.approver)
+	if number, isFound := covering.intersectWith(listed).subtractSet(e.selectUsable(timestampMS)).findLowest(); isFound {
+		if !e.valid.containsNumber(number) {
+			return e.signatures[number].describeMismatch()
+		}
+		return e.signatures[number].checkTime(timestampMS)
+	}
+	if number, isFound := covering.subtractSet(listed).findLowest(); isFound {
+		return fmt.Errorf("%s is not one of the approvers", e.signatures[number].approver)
 	}
 	return nil
 }

@@ -108,6 +108,11 @@ func (p *ApprovedProposal) CanWiden() bool { return len(p.approvals) >= protocol
 // VerifyApprovals checks that the approvals are valid, from distinct parties and
 // a quorum for the encoded proposal, or that they are a submitter's own revocation.
 func VerifyApprovals(membership *protocol.Membership, proposalBytes []byte, approvals []Approval) (*ApprovedProposal, error) {
+	return verifyApprovals(membership, proposalBytes, approvals, nil)
+}
+
+// verifyApprovals leaves out the operations, and so does not compare the approvals with their quorum, if isDecided reports true.
+func verifyApprovals(membership *protocol.Membership, proposalBytes []byte, approvals []Approval, isDecided func(*ApprovedProposal) bool) (*ApprovedProposal, error) {
 	if len(approvals) == 1 && approvals[0].Party == submitterParty {
 		return verifySelfRevocation(membership, proposalBytes, approvals[0])
 	}
@@ -126,17 +131,24 @@ func VerifyApprovals(membership *protocol.Membership, proposalBytes []byte, appr
 		}
 		approvers = approvers.With(approvals[i].Party)
 	}
-	proposal, err := ParseProposal(proposalBytes)
+	proposal, err := parseHeader(proposalBytes)
 	if err != nil {
 		return nil, err
 	}
 	if err := proposal.CheckCluster(membership); err != nil {
 		return nil, err
 	}
+	approved := &ApprovedProposal{Proposal: proposal, approvals: approvals}
+	if isDecided != nil && isDecided(approved) {
+		return approved, nil
+	}
+	if err := proposal.parseOperations(); err != nil {
+		return nil, err
+	}
 	if len(approvals) < proposal.GetQuorum() {
 		return nil, fmt.Errorf("proposal has %d approvals (%s), and needs %d", len(approvals), approvers, proposal.GetQuorum())
 	}
-	return &ApprovedProposal{Proposal: proposal, approvals: approvals}, nil
+	return approved, nil
 }
 
 // MarshalBody returns the body of a KindGovernance envelope: the approvals, then
@@ -153,12 +165,13 @@ func HashProposalOfBody(body []byte) (digest protocol.Digest, approvalCount int,
 }
 
 // ParseBody decodes the output of MarshalBody and verifies its approvals. The
-// result aliases body.
-func ParseBody(membership *protocol.Membership, body []byte) (*ApprovedProposal, error) {
+// result aliases body. isDecided, unless nil, sees the operators' proposal before its operations are parsed. If
+// it reports true, the result has none: anybody can replay a proposal, whose key ranges can take megabytes.
+func ParseBody(membership *protocol.Membership, body []byte, isDecided func(*ApprovedProposal) bool) (*ApprovedProposal, error) {
 	input := cryptobyte.String(body)
 	approvals, err := parseApprovals(&input)
 	if err != nil {
 		return nil, err
 	}
-	return VerifyApprovals(membership, input, approvals)
+	return verifyApprovals(membership, input, approvals, isDecided)
 }

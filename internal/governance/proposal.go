@@ -76,6 +76,18 @@ func NewProposalAt(membership *protocol.Membership, created, expiry time.Time, o
 // ParseProposal checks the format and limits of data, which the caller must not
 // modify afterwards.
 func ParseProposal(data []byte) (*Proposal, error) {
+	proposal, err := parseHeader(data)
+	if err == nil {
+		err = proposal.parseOperations()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return proposal, nil
+}
+
+// parseHeader returns a proposal without its operations.
+func parseHeader(data []byte) (*Proposal, error) {
 	if len(data) > MaxProposalSize {
 		return nil, fmt.Errorf("proposal has %d bytes, the limit is %d", len(data), MaxProposalSize)
 	}
@@ -94,30 +106,36 @@ func ParseProposal(data []byte) (*Proposal, error) {
 		return nil, fmt.Errorf("proposal expires at %s, expected a time within %s after its creation at %s",
 			formatTime(proposal.ExpiryMS), MaxProposalLifetime, formatTime(proposal.CreatedMS))
 	}
+	return proposal, nil
+}
+
+// parseOperations expands key ranges, so its cost can far exceed the size of the proposal.
+func (p *Proposal) parseOperations() error {
+	input := cryptobyte.String(p.Bytes[proposalHeaderSize:])
 	if input.Empty() {
-		return nil, errors.New("proposal has no operation")
+		return errors.New("proposal has no operation")
 	}
 	for keyCount := 0; !input.Empty(); {
 		operation, err := parseOperation(&input)
 		if err != nil {
-			return nil, fmt.Errorf("operation %d: %w", len(proposal.Operations)+1, err)
+			return fmt.Errorf("operation %d: %w", len(p.Operations)+1, err)
 		}
-		if operation.Kind == KindPrecondition && (len(proposal.Operations) == 0 || !input.Empty()) {
-			return nil, fmt.Errorf("operation %d is a precondition, which must follow all other operations", len(proposal.Operations)+1)
+		if operation.Kind == KindPrecondition && (len(p.Operations) == 0 || !input.Empty()) {
+			return fmt.Errorf("operation %d is a precondition, which must follow all other operations", len(p.Operations)+1)
 		}
 		if operation.Kind == KindActivateRules {
-			if len(proposal.Operations) > 0 || !input.Empty() {
-				return nil, fmt.Errorf("operation %d is %s, which must be the only operation of its proposal", len(proposal.Operations)+1, operation.Kind)
+			if len(p.Operations) > 0 || !input.Empty() {
+				return fmt.Errorf("operation %d is %s, which must be the only operation of its proposal", len(p.Operations)+1, operation.Kind)
 			}
-			proposal.ActivatedVersion = operation.RulesVersion
+			p.ActivatedVersion = operation.RulesVersion
 		}
-		proposal.Operations = append(proposal.Operations, operation)
+		p.Operations = append(p.Operations, operation)
 		keyCount += len(operation.keyIDs)
-		if keyCount > MaxProposalKeys || len(proposal.Operations) > MaxOperations {
-			return nil, fmt.Errorf("proposal has more than %d operations or names more than %d keys", MaxOperations, MaxProposalKeys)
+		if keyCount > MaxProposalKeys || len(p.Operations) > MaxOperations {
+			return fmt.Errorf("proposal has more than %d operations or names more than %d keys", MaxOperations, MaxProposalKeys)
 		}
 	}
-	return proposal, nil
+	return nil
 }
 
 // GetQuorum returns the number of approvals that the proposal needs at least:

@@ -55,7 +55,7 @@ func TestEachOperationNeedsItsQuorum(t *testing.T) {
 	} {
 		proposal := proposeAt(startTime, test.operations...)
 		for count := range protocol.PartyCount + 1 {
-			_, err := ParseBody(cluster.Genesis, MarshalBody(proposal, collectApprovals(proposal, count)))
+			_, err := ParseBody(cluster.Genesis, MarshalBody(proposal, collectApprovals(proposal, count)), nil)
 			if (err == nil) != (count >= test.quorum) {
 				t.Errorf("%v with %d approvals: error is %v, quorum is %d", test.operations, count, err, test.quorum)
 			}
@@ -183,7 +183,7 @@ func FuzzParseBody(f *testing.F) {
 	f.Add(approvals[0].MarshalPEM())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = ParseApprovalPEM(data)
-		if approved, err := ParseBody(cluster.Genesis, data); err == nil && approved.Operations[0].Kind != KindFreezeKeys {
+		if approved, err := ParseBody(cluster.Genesis, data, nil); err == nil && approved.Operations[0].Kind != KindFreezeKeys {
 			t.Fatalf("proposal %x passed without its own approvals", approved.Bytes)
 		}
 	})

@@ -177,7 +177,7 @@ func TestEnvelopeOmitsTheApprovalOfARetiredKey(t *testing.T) {
 	index, err := submitWithEnvelopeHandler(ctx, t, 4, func(_ protocol.PartyID, _ int32, data []byte) *wire.Outcome {
 		envelope, err := protocol.ParseEnvelope(data)
 		if err == nil {
-			_, err = governance.ParseBody(rotateOperatorKey(genesis), envelope.Body)
+			_, err = governance.ParseBody(rotateOperatorKey(genesis), envelope.Body, nil)
 		}
 		if err != nil {
 			return &wire.Outcome{Refusals: []*wire.Refusal{{Code: wire.Refusal_CODE_INVALID_REQUEST}}}

@@ -37,7 +37,7 @@ type Prepared struct {
 	batch     *requestBatch
 
 	// For the other kinds: the authenticated body, or why there is none. A
-	// proposal that was already decided or expired has no operations.
+	// proposal that was already decided or expired can lack its operations.
 	proposal        *governance.ApprovedProposal
 	ceremonyMessage *dkg.Message
 	bodyErr         error
@@ -95,14 +95,10 @@ func (m *Machine) PrepareWith(envelope *protocol.Envelope, prober Prober) *Prepa
 	case envelope.Kind == protocol.KindGovernance:
 		current, pending := m.GetMemberships()
 		prepared.latestMembership = cmp.Or(pending, current)
-		prepared.proposal, prepared.bodyErr = governance.ParseBody(current, envelope.Body)
-		if proposal := prepared.proposal; prepared.bodyErr == nil {
-			if m.findDecision(proposal) == nil {
-				prepared.EffectKey = getEffectKey(proposal)
-			} else {
-				// Anybody can replay a proposal, whose expanded key ranges can take megabytes.
-				proposal.Operations = nil
-			}
+		isDecided := func(proposal *governance.ApprovedProposal) bool { return m.findDecision(proposal) != nil }
+		prepared.proposal, prepared.bodyErr = governance.ParseBody(current, envelope.Body, isDecided)
+		if prepared.bodyErr == nil && !isDecided(prepared.proposal) {
+			prepared.EffectKey = getEffectKey(prepared.proposal)
 		}
 	default:
 		current, pending := m.GetMemberships()

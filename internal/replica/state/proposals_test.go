@@ -10,6 +10,7 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/internal/replica/state"
+	"github.com/purlane/custody/test/assert"
 )
 
 func TestUnauthenticatedBodyIsNotAdmittedAndHasNoEffect(t *testing.T) {
@@ -162,4 +163,21 @@ func FuzzRestoreSnapshot(f *testing.F) {
 			t.Fatalf("machine lists %d of %d keys", len(keys), machine.CountKeys())
 		}
 	})
+}
+
+// Logged proposals are public, and anybody can submit them again.
+func TestReplayedProposalIsNotExpanded(t *testing.T) {
+	n := newReadyNode(t)
+	keyRange := []string{"merchant-{0..9999}"}
+	rejected := n.createProposal(governance.FreezeKeys(keyRange))
+	checkOutcome(t, n.applyEnvelopes(n.wrapProposal(rejected, 3))[0], 0, "rejected")
+	n.timestampMS += uint64(time.Minute.Milliseconds())
+	expired := assert.RequireValue(governance.NewProposalAt(identities.Genesis, n.getTime().Add(-time.Hour), n.getTime().Add(-time.Minute), governance.FreezeKeys(keyRange)))
+	n.applyEnvelopes()
+	for name, proposal := range map[string]*governance.Proposal{"decided": rejected, "expired": expired} {
+		envelope := assert.RequireValue(protocol.ParseEnvelope(n.wrapProposal(proposal, 3)))
+		if count := testing.AllocsPerRun(3, func() { checkOutcome(t, n.FindOutcome(n.Prepare(envelope)), 0, "rejected") }); count > 1000 {
+			t.Errorf("a replay of the %s proposal makes %.0f allocations, expected far fewer than its 10000 keys", name, count)
+		}
+	}
 }
