@@ -66,7 +66,7 @@ func (r *run) checkKeyCreation(keyID string) {
 // answer to each request that the rules refuse from block version 5 on.
 func (r *run) checkNewRefusals() {
 	signed := cluster.NewRequest(0)
-	signed.RequestID = "0b9e3c1e-7a52-4d6f-9c11-5f2a8d4e6b70"
+	signed.RequestID = fmt.Sprintf("0b9e3c1e-7a52-4d6f-9c11-%012x", r.random.Uint64()>>16)
 	r.signRequest(signed)
 	respelled := signed
 	respelled.RequestID = strings.ToUpper(signed.RequestID)
