@@ -2,6 +2,7 @@
 package datadir
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,7 +16,7 @@ import (
 )
 
 // InitializeDataDirectory marks an empty directory as that of a party that has
-// never voted. It must not be used to restore a party.
+// never voted. It must not be used to restore a party. It succeeds if the vote log has only that marker.
 func InitializeDataDirectory(directory string, genesis *protocol.Membership, party protocol.PartyID) error {
 	if err := durable.CreateDirectory(directory); err != nil {
 		return err
@@ -24,10 +25,14 @@ func InitializeDataDirectory(directory string, genesis *protocol.Membership, par
 	if err != nil {
 		return err
 	}
+	marker := consensus.CreateFirstStartRecord(genesis, party)
+	if len(records) == 1 && bytes.Equal(records[0], marker) {
+		return errors.Join(log.Sync(), log.Close())
+	}
 	if len(records) > 0 {
 		return errors.Join(fmt.Errorf("data directory %s is already initialized", directory), log.Close())
 	}
-	return appendAndClose(log, consensus.CreateFirstStartRecord(genesis, party))
+	return appendAndClose(log, marker)
 }
 
 // ForceRecovery lets a stopped, stale replica vote at its next start although

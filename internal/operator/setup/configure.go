@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"net"
 	"net/url"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -60,16 +61,17 @@ type PartyFiles struct {
 // InitializeParty configures a party that has never run: it writes the configuration
 // and the first-start marker. The marker lets the replica vote with an
 // empty disk, which is safe only if it has never voted.
+//
+// The marker precedes the configuration files, so a party that has them has had a marker, and never gets a second
+// one. After a failure, the same call can be repeated.
 func InitializeParty(directory string, genesis *protocol.Membership, options PartyOptions) (*PartyFiles, error) {
-	files, err := writePartyFiles(directory, genesis, options)
-	if err != nil || files.Replica == nil {
-		return files, err
-	}
-	dataDirectory := cmp.Or(options.DataDirectory, filepath.Join(directory, DataDirectoryName))
-	if err := datadir.InitializeDataDirectory(dataDirectory, genesis, files.ID); err != nil {
-		return nil, fmt.Errorf("write the first-start marker in %s: %w", dataDirectory, err)
-	}
-	return files, nil
+	return writePartyFiles(directory, genesis, options, func(id protocol.PartyID) error {
+		dataDirectory := cmp.Or(options.DataDirectory, filepath.Join(directory, DataDirectoryName))
+		if err := datadir.InitializeDataDirectory(dataDirectory, genesis, id); err != nil {
+			return fmt.Errorf("write the first-start marker in %s: %w", dataDirectory, err)
+		}
+		return nil
+	})
 }
 
 // RestoreParty writes the genesis file and the configuration files for the
@@ -81,10 +83,11 @@ func InitializeParty(directory string, genesis *protocol.Membership, options Par
 // the party's genesis address.
 func RestoreParty(directory string, genesis *protocol.Membership, options PartyOptions) (*PartyFiles, error) {
 	options.hasDefaultAdminListeners = true
-	return writePartyFiles(directory, genesis, options)
+	return writePartyFiles(directory, genesis, options, nil)
 }
 
-func writePartyFiles(directory string, genesis *protocol.Membership, options PartyOptions) (*PartyFiles, error) {
+// writePartyFiles calls prepareReplica, unless nil, before it writes the configuration of a replica. It writes all configuration files or none.
+func writePartyFiles(directory string, genesis *protocol.Membership, options PartyOptions, prepareReplica func(protocol.PartyID) error) (*PartyFiles, error) {
 	files, err := BuildPartyFiles(directory, genesis, options)
 	if err != nil {
 		return nil, err
@@ -104,10 +107,20 @@ func writePartyFiles(directory string, genesis *protocol.Membership, options Par
 	if err := CreatePublicFile(filepath.Join(directory, GenesisFileName), config.MarshalGenesis(genesis)); err != nil {
 		return nil, err
 	}
-	for path, data := range contents {
-		if err := config.CreateFile(path, data, config.PublicMode); err != nil {
+	if files.Replica != nil && prepareReplica != nil {
+		if err := prepareReplica(files.ID); err != nil {
 			return nil, err
 		}
+	}
+	var createdPaths []string
+	for path, data := range contents {
+		if err := config.CreateFile(path, data, config.PublicMode); err != nil {
+			for _, created := range createdPaths {
+				err = errors.Join(err, os.Remove(created))
+			}
+			return nil, err
+		}
+		createdPaths = append(createdPaths, path)
 	}
 	return files, nil
 }

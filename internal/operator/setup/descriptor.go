@@ -9,6 +9,7 @@ import (
 	"fmt"
 
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -183,7 +184,7 @@ func BuildGenesis(descriptors []*Descriptor) (*protocol.Membership, error) {
 	if missing := protocol.AllParties &^ assigned; missing != 0 {
 		return nil, fmt.Errorf("no descriptor describes %s", missing)
 	}
-	if err := config.ValidateGenesis(genesis); err != nil {
+	if err := cmp.Or(config.ValidateGenesis(genesis), governance.CheckPartyKeys(&genesis.Parties)); err != nil {
 		return nil, err
 	}
 	return genesis, nil

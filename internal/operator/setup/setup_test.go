@@ -12,7 +12,9 @@ import (
 	"testing"
 
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/ordering"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -199,4 +201,30 @@ func TestOutdatedFilesAreRefused(t *testing.T) {
 	assert.CheckErrorText(t, err, "is for epoch 1, expected 2")
 	_, err = RestoreParty(directories[0], refreshed, PartyOptions{Roles: serverRoles})
 	assert.CheckErrorText(t, err, "signer secret of party-1 is retired")
+}
+
+func TestFailedInitializationCanBeRepeated(t *testing.T) {
+	directories, _, genesis := createParties(t)
+	volume := filepath.Join(t.TempDir(), "volume")
+	options := PartyOptions{Roles: serverRoles, DataDirectory: filepath.Join(volume, "data")}
+	assert.RequireNoError(t, os.WriteFile(volume, nil, 0o600))
+	_, err := InitializeParty(directories[0], genesis, options)
+	assert.CheckErrorText(t, err, "first-start marker")
+	assert.RequireNoError(t, os.Remove(volume))
+	assert.RequireValue(InitializeParty(directories[0], genesis, options))
+
+	// This is the state after an interruption between the marker and the configuration files.
+	assert.RequireNoError(t, errors.Join(os.Remove(GetConfigPath(directories[0], "replica")), os.Remove(GetConfigPath(directories[0], "signer"))))
+	assert.RequireValue(InitializeParty(directories[0], genesis, options))
+	log, records, err := durable.OpenRecordLog(ordering.GetVoteLogPath(options.DataDirectory))
+	assert.RequireNoError(t, err)
+	if len(records) != 1 {
+		t.Errorf("the vote log has %d records, expected only the marker", len(records))
+	}
+
+	// A party that has voted gets no configuration from this command.
+	assert.RequireNoError(t, errors.Join(log.Append([]byte("vote")), log.Sync(), log.Close()))
+	assert.RequireNoError(t, errors.Join(os.Remove(GetConfigPath(directories[0], "replica")), os.Remove(GetConfigPath(directories[0], "signer"))))
+	_, err = InitializeParty(directories[0], genesis, options)
+	assert.CheckErrorText(t, err, "already initialized")
 }
