@@ -28,7 +28,7 @@ func (*devCommand) Help() string {
 }
 
 func (c *devCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	options := devnet.Options{Directory: c.Directory, DerivedKeyCount: c.DerivedKeys, RoundTrip: c.RoundTrip, Bandwidth: c.Bandwidth, SignerCount: c.Signers, Logger: logger}
+	options := devnet.Options{Directory: c.Directory, DerivedKeyCount: c.DerivedKeys, RoundTrip: c.RoundTrip, Bandwidth: c.Bandwidth, SignerCount: c.Signers, Logger: logger, KeepsSettings: true}
 	for _, flag := range []struct {
 		name          string
 		value, option *int

@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/assert"
 )
 
 func TestReservedRangesAreDistinct(t *testing.T) {
@@ -86,4 +89,34 @@ func TestStopEndsPausedProcess(t *testing.T) {
 	if err := process.Stop(); process.IsRunning() || err == nil || !strings.Contains(err.Error(), "signal: terminated") {
 		t.Errorf("Stop returned %v, expected the exit by SIGTERM", err)
 	}
+}
+
+func TestRestartKeepsSettingsThatItDoesNotOwn(t *testing.T) {
+	basePort, reservation, err := ReservePorts()
+	assert.RequireNoError(t, err)
+	defer reservation.Close()
+	// Each start writes all files, and then ends because its children do.
+	options := Options{Directory: t.TempDir(), BasePort: basePort, KeepsSettings: true, Executable: assert.RequireValue(exec.LookPath("false"))}
+	runStart := func() error {
+		_, err := Start(t.Context(), options)
+		return err
+	}
+	assert.CheckErrorText(t, runStart(), "exit")
+	replicaPath, gatewayPath := filepath.Join(options.Directory, "party-1", "replica.toml"), filepath.Join(options.Directory, "gateway", "gateway.toml")
+	replica := assert.RequireValue(config.LoadFile(replicaPath, config.ParseTOML[config.ReplicaFile]))
+	replica.Archive, replica.FilterMemoryMiB = &config.ArchiveFile{URL: t.TempDir(), LocalRetention: "48h"}, 64
+	gateway := assert.RequireValue(config.LoadFile(gatewayPath, config.ParseTOML[config.GatewayFile]))
+	gateway.ScopedTokensFile = "tokens.toml"
+	edited := map[string][]byte{replicaPath: config.MarshalTOML(replica), gatewayPath: config.MarshalTOML(gateway)}
+	for path, content := range edited {
+		assert.RequireNoError(t, os.WriteFile(path, content, 0o600))
+	}
+	assert.CheckErrorText(t, runStart(), "exit")
+	for path, expected := range edited {
+		if actual := assert.RequireValue(os.ReadFile(path)); string(actual) != string(expected) {
+			t.Errorf("%s is:\n%s\nexpected:\n%s", path, actual, expected)
+		}
+	}
+	assert.RequireNoError(t, os.WriteFile(replicaPath, []byte("[archive"), 0o600))
+	assert.CheckErrorText(t, runStart(), "correct the file")
 }

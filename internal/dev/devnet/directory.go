@@ -166,7 +166,7 @@ func (d *directory) prepareGenesis(getLinkHost func(from, to protocol.PartyID) s
 // secrets and addresses are not those in the directory.
 func (d *directory) checkFirstEpoch() error {
 	for _, id := range protocol.AllParties.ListMembers() {
-		// A start rewrites a missing or invalid configuration.
+		// A missing or invalid configuration is handled when the start writes it.
 		replica, err := config.LoadReplica(setup.GetConfigPath(d.getPath(id.String()), "replica"))
 		if err == nil && replica.Membership.Epoch > 0 {
 			return fmt.Errorf("the cluster in %s is in membership epoch %d, and `custody dev` starts only epoch 0; "+

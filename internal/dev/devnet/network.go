@@ -156,6 +156,9 @@ func (n *Network) startParties() error {
 	gatewayFile := setup.BuildGatewayFile(setup.GatewayOptions{
 		SubmitterID: SubmitterID, ListenAddress: n.ports.getAddress(gatewayOffset), AdminListenAddress: n.ports.getAddress(gatewayAdminOffset),
 	})
+	if err := keepGatewaySettings(&n.options, n.directory.getGatewayConfigPath(), gatewayFile); err != nil {
+		return err
+	}
 	n.Gateway = n.newProcess("gateway", "gateway", n.buildCommand("gateway", n.directory.getGatewayConfigPath()), gatewayFile.AdminListenAddress)
 	if err := n.directory.replaceFiles(setup.GetConfigPath("", "gateway"), config.MarshalTOML(gatewayFile), gatewayDirectory); err != nil {
 		return err

@@ -59,6 +59,8 @@ type Options struct {
 	GetLinkHost func(from, to protocol.PartyID) string
 	// Executable is the custody binary; the default is the running one.
 	Executable string
+	// KeepsSettings keeps those settings of the existing configuration files for which Start has no value of its own.
+	KeepsSettings bool
 	// KeepsRules leaves the cluster's rules as they are. By default Start activates the newest.
 	KeepsRules bool
 	// RulesVersion, unless 0, is the block version that Start activates instead of the newest.

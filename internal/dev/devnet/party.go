@@ -98,7 +98,11 @@ func (n *Network) planParty(id protocol.PartyID) (*PartyPlan, error) {
 	files.Replica.PartyAddresses = n.getPartyAddresses(id)
 	// Loopback has no uplink to protect. The bulk limit stays, since it also paces local audits.
 	files.Replica.ProofMbit = 1000
-	replicaCommand := n.buildCommand("replica", setup.GetConfigPath(directory, "replica"))
+	configPath := setup.GetConfigPath(directory, "replica")
+	if err := keepReplicaSettings(&n.options, configPath, files.Replica); err != nil {
+		return nil, err
+	}
+	replicaCommand := n.buildCommand("replica", configPath)
 	plan := &PartyPlan{
 		ID: id, Genesis: n.Genesis, Directory: directory,
 		Replica: files.Replica, ReplicaCommand: append(replicaCommand, "--cores", strconv.Itoa(computeCoreCount(runtime.GOMAXPROCS(0), 1))),
