@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,7 +49,7 @@ func (f *proposalFlags) loadProposal() (*protocol.Membership, *governance.Propos
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", f.Proposal, err)
 	}
-	return membership, proposal, proposal.CheckCluster(membership)
+	return membership, proposal, cmp.Or(proposal.CheckCluster(membership), proposal.CheckNewKeys())
 }
 
 // readLimitedFile is for files that can be larger than config.ReadFile allows.
@@ -186,7 +187,7 @@ func (c *submitCommand) Run(ctx context.Context) error {
 	defer cancel()
 	index, err := submit.SubmitAndGetIndex(ctx, membership, proposal, approvals)
 	if err != nil {
-		return err
+		return governance.AddRemedy(err)
 	}
 	fmt.Printf("Proposal %s took effect at log entry %d\n", proposal.Digest, index)
 	if keyCount := len(proposal.ListCreatedKeys()); keyCount > 0 {

@@ -96,6 +96,9 @@ func (c *proposeCommand) writeFile(ctx context.Context, membership *protocol.Mem
 	if err != nil {
 		return err
 	}
+	if err := proposal.CheckNewKeys(); err != nil {
+		return err
+	}
 	state, err := c.fetchPreviewState(ctx, proposal)
 	if err != nil {
 		return err
@@ -274,5 +277,14 @@ type setPrefixCommand struct {
 }
 
 func (c *setPrefixCommand) Run(ctx context.Context, propose *proposeCommand) error {
+	if prefixErr := governance.CheckPrefix(c.Prefix); prefixErr != nil {
+		membership, err := config.LoadGenesis(propose.Genesis)
+		if err != nil {
+			return err
+		}
+		if state, err := propose.fetchState(ctx, membership); err != nil || state.GetRulesVersion() < protocol.BlockVersion6 {
+			return errors.Join(prefixErr, err)
+		}
+	}
 	return propose.writeProposal(ctx, governance.SetPrefix(c.Submitter, c.Prefix))
 }

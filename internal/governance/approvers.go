@@ -3,13 +3,27 @@ package governance
 import (
 	"crypto/ed25519"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/purlane/custody/internal/approval"
 	"github.com/purlane/custody/internal/protocol"
 )
+
+// neverApproverText ends the rejection of the removal of an unknown key before block version 6.
+const neverApproverText = "has never been that of an approver"
+
+// AddRemedy extends a rejection whose text the parties cannot change, because it is compared with that of the release's parties.
+func AddRemedy(rejection error) error {
+	if !strings.Contains(rejection.Error(), neverApproverText) {
+		return rejection
+	}
+	return fmt.Errorf("%w; before the rules of version 6, a held proposal can still install that key; "+
+		"to cancel such a proposal, submit set-limits with the current limit for the keys or the submitter that it names", rejection)
+}
 
 // ApproverList says who approves the payouts of an owner, and how many of them must.
 type ApproverList struct {
@@ -97,6 +111,7 @@ func RemoveApprover(key ed25519.PublicKey) Operation {
 }
 
 // ApproverKeys has the key of every approver so far, removed ones too, with the revision of its last removal or 0.
+// From block version 6, that is its last removal from any owner, and a removed key need not have been installed.
 type ApproverKeys map[approval.PublicKey]uint64
 
 // HasKey reports whether key is or was that of an approver.
@@ -135,16 +150,62 @@ func (t *transaction) changeApprovers(owner string, rules *spendingRules, origin
 	case operation.Kind == KindSetApproverLimits, current != nil && current.isSameList(list):
 		rules.approvers = new(*current)
 	default:
+		t.recordRemovals(current, list.Keys)
 		// Even an owner's first approvers count as a restriction, since they can replace those of its namespace.
 		rules.approvers, rules.limitsRevision = &approverSet{ApproverList: list}, t.getNextRevision(rules.limitsRevision)
 	}
 	return t.setLimit("the approvers of "+owner, &rules.approvers.limits, &rules.limitsRevision, originalLimits, operation.Limit)
 }
 
+// recordRemovals cancels, from block version 6, every earlier proposal that names an approver of set other than kept. set may be nil.
+func (t *transaction) recordRemovals(set *approverSet, kept []approval.PublicKey) {
+	if set == nil || t.rulesVersion < protocol.BlockVersion6 {
+		return
+	}
+	for _, key := range set.Keys {
+		if !slices.Contains(kept, key) {
+			t.approverKeys[key] = t.getNextRevision(t.original.approverKeys[key])
+		}
+	}
+}
+
+// recordEarlierRemovals does that for the keys that approve for no owner when block version 6 starts.
+func (p *permissions) recordEarlierRemovals() {
+	installed := p.listInstalledApprovers()
+	p.approverKeys = maps.Clone(p.approverKeys)
+	for key := range p.approverKeys {
+		if !installed[key] {
+			p.approverKeys[key]++
+		}
+	}
+}
+
+func (p *permissions) listInstalledApprovers() map[approval.PublicKey]bool {
+	installed := map[approval.PublicKey]bool{}
+	for _, rules := range p.listAllRules() {
+		if rules.approvers != nil {
+			for _, key := range rules.approvers.Keys {
+				installed[key] = true
+			}
+		}
+	}
+	return installed
+}
+
+// CanHeldProposalInstall reports whether key is that of an approver, and no removal has cancelled the proposals that name it.
+func (s *State) CanHeldProposalInstall(key approval.PublicKey) bool {
+	revision, isKnown := s.approverKeys[key]
+	return isKnown && revision == 0
+}
+
 // removeApprover succeeds for a key that is removed already, so that overlapping emergency proposals do.
+// From block version 6 it also takes a key that only a held proposal names.
 func (t *transaction) removeApprover(key approval.PublicKey) error {
-	if !t.approverKeys.HasKey(key) {
-		return fmt.Errorf("public key %s has never been that of an approver", key)
+	if !t.approverKeys.HasKey(key) && t.rulesVersion < protocol.BlockVersion6 {
+		return fmt.Errorf("public key %s %s", key, neverApproverText)
+	}
+	if err := t.registerApprovers([]approval.PublicKey{key}); err != nil {
+		return err
 	}
 	t.approverKeys[key] = t.getNextRevision(t.approverKeys[key])
 	for ordinal := range t.keys {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/purlane/custody/internal/approval"
 	"github.com/purlane/custody/internal/governance/keytable"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -16,6 +17,8 @@ var ErrApprovalRequired = errors.New("approval required")
 type RequestApprovals struct {
 	Evidence *approval.Evidence
 	Position int
+	// IsReplacement is true for a payout with replaces, which from block version 6 needs approvals at any amount.
+	IsReplacement bool
 	// isAssumed lets a preview take every quorum for granted.
 	isAssumed bool
 	// areTotalsIncomplete means that a Checker has missed payouts. It then cannot tell to which of an owner's two totals
@@ -76,6 +79,9 @@ func (r *spendingRules) judgeAmount(timestampMS uint64, owner spender, amount re
 	case approvals.areTotalsIncomplete && set != nil && set.limits.permitsAmount(timestampMS, owner.selectApproved(), amount) && approvals.hasQuorum(timestampMS, set):
 		return chargeNothing
 	case r.limits.permitsAmount(timestampMS, owner, amount):
+		if set != nil && approvals.IsReplacement {
+			return r.judgeReplacement(timestampMS, approvals)
+		}
 		return chargeOwner
 	case set == nil || !set.isQuorumPossible() || !set.limits.permitsAmount(timestampMS, owner.selectApproved(), amount):
 		return refuseExcess
@@ -87,6 +93,9 @@ func (r *spendingRules) judgeAmount(timestampMS uint64, owner spender, amount re
 
 // buildRefusal explains a verdict that refuses.
 func (r *spendingRules) buildRefusal(verdict chargeVerdict, ownerName string, timestampMS uint64, owner spender, amount receipt.Amount, approvals *RequestApprovals) error {
+	if r.limits.permitsAmount(timestampMS, owner, amount) {
+		return r.buildReplacementRefusal(verdict, ownerName, timestampMS, approvals)
+	}
 	excess := fmt.Errorf("%w of %s: %s", ErrLimitExceeded, ownerName, r.limits.describeExcess(timestampMS, owner, amount))
 	switch set := r.approvers; {
 	case verdict == refuseUnapproved:
@@ -104,6 +113,7 @@ func (r *spendingRules) buildRefusal(verdict chargeVerdict, ownerName string, ti
 // returns an error. That is ErrApprovalRequired if approvals can lift every limit that the request exceeds, and
 // otherwise ErrLimitExceeded. amount is zero for an opaque message. The error is private to the submitter.
 func (s *State) ChargeAmount(timestampMS uint64, submitter *Submitter, number keytable.Number, amount receipt.Amount, approvals RequestApprovals) error {
+	approvals.IsReplacement = approvals.IsReplacement && s.rulesVersion >= protocol.BlockVersion6
 	keyRules, key := s.getRules(number), spender{table: s.table, number: number}
 	keyVerdict, submitterVerdict := keyRules.judgeAmount(timestampMS, key, amount, &approvals), chargeNothing
 	var account spender

@@ -242,6 +242,7 @@ func (c *Checker) checkAmount(timestampMS uint64, submitter *Submitter, number k
 		return err
 	}
 	approvals.areTotalsIncomplete = c.hasUncountedPayout
-	amount, _, invalid := receipt.CheckMessage(message, requestID, keyID)
+	amount, isPayout, invalid := receipt.CheckMessage(message, requestID, keyID)
+	approvals.IsReplacement = isPayout && receipt.IsReplacement(message)
 	return errors.Join(invalid, c.state.ChargeAmount(timestampMS, submitter, number, amount, approvals))
 }

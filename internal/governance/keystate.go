@@ -19,7 +19,8 @@ const (
 	// KeyPending belongs to an approved change of membership that has not ended.
 	KeyPending KeyState = "pending"
 	// KeyRetired is final, because no key of a party or submitter can return. Only an
-	// approver's can, by a new proposal with five approvals.
+	// approver's can, by a new proposal with five approvals. Before block version 6
+	// a held proposal suffices, unless State.CanHeldProposalInstall is false.
 	KeyRetired KeyState = "retired"
 )
 

@@ -43,6 +43,8 @@ const (
 	KindSetApprovers      Kind = 20
 	KindRemoveApprover    Kind = 21
 	KindSetApproverLimits Kind = 22
+	// KindCopyGrants is for a replacement of a submitter whose grants do not fit a proposal.
+	KindCopyGrants Kind = 23
 )
 
 // kindSpec holds a kind's quorum and says which fields of Operation it uses.
@@ -83,6 +85,8 @@ var kindSpecs = map[Kind]kindSpec{
 	KindSetApprovers:      {name: "set-approvers", quorum: protocol.Quorum, hasOwner: true, hasLimit: true, firstRules: protocol.BlockVersion5},
 	KindRemoveApprover:    {name: "remove-approver", quorum: protocol.WeakQuorum, hasPublicKey: true, firstRules: protocol.BlockVersion5},
 	KindSetApproverLimits: {name: "set-approver-limits", quorum: protocol.WeakQuorum, hasOwner: true, hasLimit: true, firstRules: protocol.BlockVersion5},
+
+	KindCopyGrants: {name: "copy-grants", quorum: protocol.Quorum, hasSubmitter: true, firstRules: protocol.BlockVersion6},
 }
 
 // String returns the kind's name on the command line.
@@ -118,6 +122,8 @@ type Operation struct {
 	MaxKeys uint64
 	// Approvers belongs to KindSetApprovers.
 	Approvers ApproverList
+	// PredecessorID belongs to KindCopyGrants.
+	PredecessorID string
 
 	keyIDs []string // KeyPatterns expanded; set by parseOperation
 }
@@ -190,7 +196,7 @@ func (o *Operation) ListKeyIDs() []string { return o.keyIDs }
 // KindCancelChange appends its epoch (4), and KindChangeMembers that, the moved parties (1)
 // and the parties. KindVoidPayouts appends since_ms (8), and KindPrecondition its digest (32).
 // KindActivateRules appends its block version (1) and the excluded parties (1), and
-// KindCreateNamespace max_keys (8).
+// KindCreateNamespace max_keys (8). KindCopyGrants appends the predecessor's ID (1 + n).
 func (o *Operation) marshalFields(builder *cryptobyte.Builder) {
 	builder.AddUint8(uint8(o.Kind))
 	addShortBytes(builder, []byte(o.SubmitterID))
@@ -208,6 +214,9 @@ func (o *Operation) marshalFields(builder *cryptobyte.Builder) {
 	}
 	if o.Kind == KindSetPrefix {
 		addShortBytes(builder, []byte(o.Prefix))
+	}
+	if o.Kind == KindCopyGrants {
+		addShortBytes(builder, []byte(o.PredecessorID))
 	}
 	if o.Kind.hasEpoch() {
 		builder.AddUint32(o.Epoch)
@@ -259,10 +268,11 @@ func addShortBytes(builder *cryptobyte.Builder, value []byte) {
 
 func parseOperation(input *cryptobyte.String) (Operation, error) {
 	var operation Operation
-	var submitterID, publicKey, patterns, prefix cryptobyte.String
+	var submitterID, publicKey, patterns, prefix, predecessorID cryptobyte.String
 	if !input.ReadUint8((*uint8)(&operation.Kind)) || !input.ReadUint8LengthPrefixed(&submitterID) ||
 		!input.ReadUint8LengthPrefixed(&publicKey) || !input.ReadUint24LengthPrefixed(&patterns) ||
-		(operation.Kind == KindSetPrefix && !input.ReadUint8LengthPrefixed(&prefix)) || !operation.readNumbers(input) {
+		(operation.Kind == KindSetPrefix && !input.ReadUint8LengthPrefixed(&prefix)) ||
+		(operation.Kind == KindCopyGrants && !input.ReadUint8LengthPrefixed(&predecessorID)) || !operation.readNumbers(input) {
 		return operation, errors.New("encoding is truncated")
 	}
 	if kindSpecs[operation.Kind].hasLimit && !operation.Limit.readFields(input) {
@@ -272,6 +282,7 @@ func parseOperation(input *cryptobyte.String) (Operation, error) {
 		return operation, errors.New("list of approvers is truncated")
 	}
 	operation.SubmitterID, operation.PublicKey, operation.Prefix = string(submitterID), ed25519.PublicKey(publicKey), string(prefix)
+	operation.PredecessorID = string(predecessorID)
 	for !patterns.Empty() {
 		var pattern cryptobyte.String
 		if !patterns.ReadUint8LengthPrefixed(&pattern) {
@@ -319,6 +330,9 @@ func (o *Operation) validateFields() error {
 		if err := protocol.ValidateRequestID(o.Prefix); err != nil {
 			return fmt.Errorf("prefix must be a valid request ID: %w", err)
 		}
+	}
+	if o.Kind == KindCopyGrants {
+		return protocol.ValidateName("predecessor_id", o.PredecessorID)
 	}
 	if o.Kind == KindSetApprovers {
 		return o.Approvers.validateFields()

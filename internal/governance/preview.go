@@ -32,7 +32,7 @@ func (s *State) NewPayoutCheck(submitterID string, addDerivedKey func(keyID stri
 		if err := s.AuthorizeEntry(receipt.TypeRequest, submitter, number, []byte(payout.RequestID)); err != nil {
 			return fmt.Errorf("key %s: %w", payout.KeyID, err)
 		}
-		err := s.ChargeAmount(0, submitter, number, payout.Amount, RequestApprovals{})
+		err := s.ChargeAmount(0, submitter, number, payout.Amount, RequestApprovals{IsReplacement: payout.Replaces != ""})
 		if !errors.Is(err, ErrApprovalRequired) {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
 )
 
 // MaxCurrencies bounds the limits of one key or submitter.
@@ -31,6 +32,7 @@ func (t *transaction) changeRules(owner string, rules *spendingRules, originalRu
 		if rules.approvers != nil {
 			rules.limitsRevision = t.getNextRevision(rules.limitsRevision)
 		}
+		t.recordRemovals(rules.approvers, nil)
 		rules.limits, rules.approvers = nil, nil
 		return t.recordWidening("the limits of "+owner, originalRules.limits.getLastChangeMS())
 	case KindSetApprovers, KindSetApproverLimits:
@@ -87,4 +89,17 @@ func (t *transaction) setPrefix(submitter, original *Submitter, operation *Opera
 		return nil
 	}
 	return t.recordWidening("the request ID prefix of submitter "+operation.SubmitterID, original.prefixSinceMS)
+}
+
+// CheckPrefix returns an error if prefix can start a UUID whose canonical form lacks it. Before block
+// version 6, a submitter with that prefix could take the UUIDs of another.
+func CheckPrefix(prefix string) error {
+	for _, spelling := range receipt.ListUUIDSpellings(strings.Repeat("0", 32)) {
+		id := prefix + spelling[min(len(prefix), len(spelling)):]
+		if canonical := receipt.CanonicalizeRequestID(id); !strings.HasPrefix(canonical, prefix) {
+			return fmt.Errorf("the prefix %q permits the request ID %s, which takes the UUID %s; choose another prefix, or activate the rules of version %d first",
+				prefix, id, canonical, protocol.BlockVersion6)
+		}
+	}
+	return nil
 }

@@ -42,6 +42,9 @@ func (s *State) StartRules(blockVersion uint8) error {
 	if s.rulesVersion < protocol.BlockVersion4 && blockVersion >= protocol.BlockVersion4 {
 		s.initializeLimitsRevisions()
 	}
+	if s.rulesVersion < protocol.BlockVersion6 && blockVersion >= protocol.BlockVersion6 {
+		s.recordEarlierRemovals()
+	}
 	s.rulesVersion = blockVersion
 	return nil
 }
@@ -53,7 +56,7 @@ func (s *State) CheckKinds(proposal *Proposal) error {
 		spec := kindSpecs[proposal.Operations[i].Kind]
 		blockVersion := max(spec.firstRules, proposal.ActivatedVersion)
 		if proposal.Operations[i].namesNamespace() {
-			blockVersion = kindSpecs[KindCreateNamespace].firstRules
+			blockVersion = max(blockVersion, kindSpecs[KindCreateNamespace].firstRules)
 		}
 		if blockVersion > s.rulesVersion {
 			return fmt.Errorf("operation %d (%s) needs block version %d, which the cluster has not reached", i+1, spec.name, blockVersion)

@@ -232,7 +232,7 @@ func readLimits(input *cryptobyte.String, limits *limitSet) (spending []pastSpen
 // MarshalRules writes the state that exists only after a rules entry: its block
 // version, and the voids after a count. From block version 4, the revisions of the
 // limits of all keys and of all submitters follow, in the order of MarshalSnapshot.
-// From block version 5, the approvers follow.
+// From block version 5, the approvers follow. From block version 6, the ID of each submitter's predecessor (1 + n) follows.
 func (s *State) MarshalRules(builder *cryptobyte.Builder) {
 	builder.AddUint8(s.rulesVersion)
 	voids := s.ListVoids()
@@ -248,6 +248,19 @@ func (s *State) MarshalRules(builder *cryptobyte.Builder) {
 	if s.rulesVersion >= protocol.BlockVersion5 {
 		s.marshalApprovers(builder)
 	}
+	for _, predecessorID := range s.listPredecessorIDs() {
+		addShortBytes(builder, []byte(*predecessorID))
+	}
+}
+
+func (s *State) listPredecessorIDs() (predecessorIDs []*string) {
+	if s.rulesVersion < protocol.BlockVersion6 {
+		return nil
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.submitters)) {
+		predecessorIDs = append(predecessorIDs, &s.submitters[id].predecessorID)
+	}
+	return predecessorIDs
 }
 
 func (s *State) listLimitsRevisions() (revisions []*uint64) {
@@ -326,6 +339,11 @@ func (s *State) ReadRules(input *cryptobyte.String) bool {
 		ok = ok && input.ReadUint64(revision)
 	}
 	ok = ok && (s.rulesVersion < protocol.BlockVersion5 || s.readApprovers(input))
+	for _, predecessorID := range s.listPredecessorIDs() {
+		var id cryptobyte.String
+		ok = ok && input.ReadUint8LengthPrefixed(&id) && (id.Empty() || s.submitters[string(id)] != nil)
+		*predecessorID = string(id)
+	}
 	for ordinal := 1; ordinal < len(s.keys); ordinal++ {
 		s.keys[ordinal].shareMemory(s.keys[ordinal-1].spendingRules)
 	}

@@ -33,6 +33,8 @@ var (
 	ErrNotGranted = errors.New("key_id is not granted to the submitter")
 	ErrFrozen     = errors.New("key is frozen")
 	ErrPrefix     = errors.New("request_id does not start with the submitter's prefix")
+	// ErrCanonicalPrefix is ErrPrefix for the form under which the log indexes a UUID.
+	ErrCanonicalPrefix = fmt.Errorf("%w when its UUID is written in lower case, with hyphens and without braces", ErrPrefix)
 )
 
 // ErrNeedsQuorum rejects a proposal that widens authority with too few approvals.
@@ -51,6 +53,8 @@ type Submitter struct {
 	prefixSinceMS    uint64
 	spendingRules
 	void *Void // or nil
+	// predecessorID is the submitter that the proposal which added this one revoked before, from block version 6 on.
+	predecessorID string
 	// hasAllKeys replaces grants. Only the stand-in of NewPayoutCheck has it.
 	hasAllKeys bool
 }
@@ -190,8 +194,15 @@ func (s *State) AuthorizeEntry(entryType byte, submitter *Submitter, number keyt
 		return ErrFrozen
 	case !bytes.HasPrefix(requestID, []byte(submitter.prefix)):
 		return ErrPrefix
+	case s.rulesVersion >= protocol.BlockVersion6 && !submitter.hasCanonicalPrefix(requestID):
+		return ErrCanonicalPrefix
 	}
 	return nil
+}
+
+func (s *Submitter) hasCanonicalPrefix(requestID []byte) bool {
+	var buffer [protocol.MaxRequestIDSize]byte
+	return s.prefix == "" || bytes.HasPrefix(receipt.AppendCanonicalRequestID(buffer[:0], requestID), []byte(s.prefix))
 }
 
 // ActivateKey records that generation of a pending key has ended, in the entry at activationIndex.
@@ -239,7 +250,7 @@ func (s *State) PreviewProposal(timestampMS uint64, proposal *Proposal) (quorum 
 	}
 	draft, err := s.runTransaction(timestampMS, proposal)
 	if err != nil {
-		return 0, err
+		return 0, AddRemedy(err)
 	}
 	if err := s.CheckKeyCapacity(draft.CountIndependentKeys() - s.CountIndependentKeys()); err != nil {
 		return 0, err
@@ -259,6 +270,11 @@ func (s *State) runTransaction(timestampMS uint64, proposal *Proposal) (*transac
 	}
 	if err := s.CheckKinds(proposal); err != nil {
 		return nil, err
+	}
+	if s.rulesVersion >= protocol.BlockVersion6 {
+		if err := proposal.CheckNewKeys(); err != nil {
+			return nil, err
+		}
 	}
 	draft := &transaction{
 		permissions: s.clonePermissions(), original: &s.permissions, membership: s.membership,

@@ -168,7 +168,10 @@ func (o *Operation) describeFields(text *strings.Builder) {
 	case KindSetApproverLimits:
 		writeField(text, "if approved", o.describeLimit())
 	case KindRemoveApprover:
-		writeField(text, "effect", "its approvals count for no key or submitter any more, and every quorum stays as it is")
+		writeField(text, "effect", "its approvals count for no key or submitter any more, and every quorum stays as it is",
+			"every earlier proposal that names it as an approver is cancelled")
+	case KindCopyGrants:
+		writeField(text, "keys", o.DescribeValue())
 	case KindRemoveLimits:
 		writeField(text, "new limit", o.DescribeValue())
 		if o.SubmitterID == "" {
@@ -207,6 +210,8 @@ func (o *Operation) DescribeValue() string {
 		return "if approved, " + o.describeLimit()
 	case KindRemoveApprover:
 		return "approver " + base64.StdEncoding.EncodeToString(o.PublicKey)
+	case KindCopyGrants:
+		return fmt.Sprintf("those that submitter %s was granted, without those that were withdrawn from it", o.PredecessorID)
 	case KindRemoveLimits:
 		return "no spending limits: any amount and any message"
 	case KindSetPrefix:

@@ -21,6 +21,8 @@ type transaction struct {
 	timestampMS  uint64 // of the block
 	// widenedSubject names a limit or prefix that the proposal widens, if there is one.
 	widenedSubject string
+	// lastRevokedID is the submitter that the proposal has revoked last.
+	lastRevokedID string
 }
 
 func (t *transaction) applyOperation(operation *Operation) error {
@@ -118,6 +120,9 @@ func (t *transaction) addSubmitter(operation *Operation) error {
 		return fmt.Errorf("cluster would have more than %d submitters", MaxSubmitters)
 	}
 	submitter := &Submitter{id: operation.SubmitterID, grants: new(big.Int)}
+	if t.rulesVersion >= protocol.BlockVersion6 {
+		submitter.predecessorID = t.lastRevokedID
+	}
 	t.submitters[operation.SubmitterID] = submitter
 	return t.registerPublicKey(submitter, operation)
 }
@@ -134,7 +139,7 @@ func (t *transaction) changeSubmitter(operation *Operation) error {
 	switch {
 	case operation.Kind == KindRevokeSubmitter, operation.Kind == KindRevokeSelf:
 		// Revoking twice succeeds, so that overlapping emergency proposals do.
-		submitter.Revoked = true
+		submitter.Revoked, t.lastRevokedID = true, operation.SubmitterID
 		return nil
 	case operation.Kind == KindVoidPayouts:
 		return t.voidPayouts(submitter, operation)
@@ -150,6 +155,8 @@ func (t *transaction) changeSubmitter(operation *Operation) error {
 			return fmt.Errorf("a grant of submitter %q was withdrawn at %s, after the proposal was created; create a new proposal", operation.SubmitterID, formatTime(original.lastWithdrawalMS))
 		}
 		return t.setGrants(submitter, operation.keyIDs, 1)
+	case operation.Kind == KindCopyGrants:
+		return t.copyGrants(submitter, operation.PredecessorID)
 	case operation.Kind == KindWithdrawKeys:
 		submitter.lastWithdrawalMS = t.getNextRevision(submitter.lastWithdrawalMS)
 		return t.setGrants(submitter, operation.keyIDs, 0)

@@ -16,6 +16,7 @@ import (
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/platform/httpauth"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
 )
 
 // RouteGroup names routes that confer the same power.
@@ -78,6 +79,9 @@ func (t *Token) CheckKey(keyID string) error {
 func (t *Token) CheckRequestID(field, requestID string) error {
 	if !strings.HasPrefix(requestID, t.requestIDPrefix) {
 		return fmt.Errorf("token %q needs the prefix %q in %s", t.Name, t.requestIDPrefix, field)
+	}
+	if canonical := receipt.CanonicalizeRequestID(requestID); !strings.HasPrefix(canonical, t.requestIDPrefix) {
+		return fmt.Errorf("token %q needs the prefix %q in %s, whose UUID the log indexes as %s", t.Name, t.requestIDPrefix, field, canonical)
 	}
 	return nil
 }

@@ -71,3 +71,9 @@ func FuzzParseSet(f *testing.F) {
 		}
 	})
 }
+
+func TestPrefixBindsTheCanonicalFormOfAUUID(t *testing.T) {
+	token := &Token{Name: "braces", requestIDPrefix: "{"}
+	assert.RequireNoError(t, token.CheckRequestID("request_id", "{order-1}"))
+	assert.CheckErrorText(t, token.CheckRequestID("request_id", "{0f8fad5b-d9cb-469f-a165-70867728950e}"), "indexes as 0f8fad5b-")
+}

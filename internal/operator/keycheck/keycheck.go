@@ -4,8 +4,10 @@ package keycheck
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"github.com/purlane/custody/internal/approval"
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/tlog/epochs"
@@ -20,29 +22,40 @@ func ClassifyKeys(ctx context.Context, policy *receipt.Policy, latest *protocol.
 	if state != "" {
 		return state, explanation, nil
 	}
-	secrets, err := fetchCurrentSecrets(ctx, policy)
-	if err != nil {
+	if state, explanation, err = classifyByLog(ctx, policy, publicKeys); err != nil {
 		return "", "", errors.Join(err, epochsErr)
 	}
-	state, explanation = secrets.Classify(publicKeys)
 	return state, explanation, nil
 }
 
-func fetchCurrentSecrets(ctx context.Context, policy *receipt.Policy) (governance.Secrets, error) {
+func classifyByLog(ctx context.Context, policy *receipt.Policy, publicKeys [][]byte) (state governance.KeyState, explanation string, err error) {
 	current, err := logclient.FetchCurrentState(ctx, policy, time.Now().Add(-logclient.ClockTolerance), logclient.Options{})
 	if err != nil {
-		return nil, err
+		return "", "", err
 	}
 	log, err := logclient.New(current.Policy, logclient.Options{})
 	if err != nil {
-		return nil, err
+		return "", "", err
 	}
 	defer log.Close()
-	state, err := log.FetchPublicState(ctx, current.Checkpoint.Checkpoint)
+	public, err := log.FetchPublicState(ctx, current.Checkpoint.Checkpoint)
 	if err != nil {
-		return nil, err
+		return "", "", err
 	}
-	return state.Secrets, nil
+	state, explanation = public.Secrets.Classify(publicKeys)
+	if state != governance.KeyRetired || public.RulesVersion != protocol.BlockVersion5 {
+		return state, explanation, nil
+	}
+	// The list must stay that of the release, with whose parties it is compared, and calls every former approver retired.
+	full, err := log.FetchGovernanceState(ctx, current.Checkpoint.Checkpoint, protocol.Digest{})
+	if err != nil {
+		return "", "", err
+	}
+	if slices.ContainsFunc(publicKeys, func(key []byte) bool { return full.CanHeldProposalInstall(approval.PublicKey(key)) }) {
+		return "", "", errors.New("the secret is that of a former approver, whom a proposal that five operators approved earlier can install again; " +
+			"keep it until `custody governance propose remove-approver` has taken effect for it")
+	}
+	return state, explanation, nil
 }
 
 // classifyByEpochs returns the state of a party's secret if the epoch proofs decide it. That needs no

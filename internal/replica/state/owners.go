@@ -20,7 +20,9 @@ type loggedRequest struct {
 	isCancelled bool
 	// requestID is the logged spelling.
 	requestID, keyID, salt []byte
-	commitment             [sha256.Size]byte
+	// submitterID is set only for a request.
+	submitterID []byte
+	commitment  [sha256.Size]byte
 }
 
 func parseLoggedRequest(match storage.Match) (loggedRequest, error) {
@@ -32,7 +34,7 @@ func parseLoggedRequest(match storage.Match) (loggedRequest, error) {
 		return loggedRequest{}, errors.New("entry has no salt")
 	}
 	entry, err := receipt.ParseRequestEntry(match.Entry)
-	return loggedRequest{index: match.Index, requestID: entry.RequestID, keyID: entry.KeyID, salt: match.Salt, commitment: entry.Commitment}, err
+	return loggedRequest{index: match.Index, requestID: entry.RequestID, keyID: entry.KeyID, salt: match.Salt, submitterID: entry.SubmitterID, commitment: entry.Commitment}, err
 }
 
 // Prober starts the lookup of an envelope's request IDs.

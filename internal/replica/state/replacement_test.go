@@ -7,6 +7,8 @@ import (
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/protocoltest"
+	"github.com/purlane/custody/internal/replica/state"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )
@@ -74,4 +76,73 @@ func TestEarlyReplacementFromVersion4KeepsItsReceipt(t *testing.T) {
 	prepared := n.prepareEnvelope(n.signRequests("backend", backendKey, logged, newReplacement("third", "a", "first")))
 	n.startVersion5()
 	checkOutcome(t, n.applyPrepared(prepared)[0], base, "0 invalid_request")
+}
+
+func (n *node) submitAs(submitterID string, requests ...request) *state.Outcome {
+	return n.applyEnvelopes(n.signRequests(submitterID, protocoltest.DeriveKey(submitterID), requests...))[0]
+}
+
+func (n *node) replaceSubmitter(oldID, newID string) {
+	n.applyOperations(assert.RequireValue(n.auditLog().BuildReplacement(oldID, newID, protocoltest.GetPublicKey(protocoltest.DeriveKey(newID))))...)
+}
+
+func TestPrefixRestrictsReplacements(t *testing.T) {
+	n := newReadyNodeOfVersion(t, protocol.BlockVersion5)
+	n.addSubmitter("first", "a")
+	n.submitAs("first", newPayout("unprefixed", "a", "1.00 EUR"))
+	n.submitRequests(newPayout("foreign", "a", "1.00 EUR"), newPayout("b-foreign", "a", "1.00 EUR"))
+	n.applyOperations(governance.SetPrefix("first", "b-"))
+	n.replaceSubmitter("first", "second")
+	base, logged := n.store.GetSize(), newReplacement("b-0", "a", "foreign")
+	checkOutcome(t, n.submitAs("second", logged), base, "0")
+	prepared := n.prepareEnvelope(n.signRequests("second", protocoltest.DeriveKey("second"), logged, newReplacement("b-1", "a", "foreign")))
+	n.blockVersion = protocol.BlockVersion6
+	checkOutcome(t, n.applyPrepared(prepared)[0], base, "0 forbidden")
+	base = n.store.GetSize()
+	checkOutcome(t, n.submitAs("second", newReplacement("b-1", "a", "b-foreign"), newReplacement("b-2", "a", "unprefixed")), base, "0 1")
+
+	// A submitter keeps its own payouts, and those of all its predecessors, under another prefix.
+	n.replaceSubmitter("second", "third")
+	n.applyOperations(governance.SetPrefix("third", "c-"))
+	n.submitAs("third", newPayout("c-1", "a", "1.00 EUR"))
+	n.applyOperations(governance.SetPrefix("third", "d-"))
+	n.restoreFromSnapshot()
+	base = n.store.GetSize()
+	outcome := n.submitAs("third", newReplacement("d-1", "a", "c-1"), newReplacement("d-2", "a", "b-1"), newReplacement("d-3", "a", "unprefixed"), newReplacement("d-4", "a", "b-foreign"))
+	checkOutcome(t, outcome, base, "0 1 2 forbidden")
+	// A revocation alone makes nobody a successor.
+	n.applyOperations(governance.RevokeSubmitter("backend"))
+	checkOutcome(t, n.submitAs("third", newReplacement("d-4", "a", "foreign")), 0, "forbidden")
+}
+
+func TestReplacementNeedsTheApprovalsOfItsKey(t *testing.T) {
+	n := newReadyNodeOfVersion(t, protocol.BlockVersion5)
+	n.limitWithApprovers("a")
+	n.submitApproved("x y", newPayout("large", "a", "100.00 EUR"))
+	base, logged, replacement := n.store.GetSize(), newReplacement("1", "a", "large"), newReplacement("2", "a", "large")
+	checkOutcome(t, n.submitRequests(logged), base, "0")
+	n.blockVersion = protocol.BlockVersion6
+	outcome := n.submitRequests(logged, replacement)
+	checkOutcome(t, outcome, base, "0 approval_required")
+	requireDetail(t, outcome, "key a has approvers, so a payout with replaces needs their approval")
+	base = n.store.GetSize()
+	checkOutcome(t, n.submitApproved("x", replacement), base, "approval_required")
+	checkOutcome(t, n.submitApproved("x z", replacement), base, "0")
+	checkOutcome(t, n.submitRequests(newPayout("3", "b", "100.00 EUR"), newReplacement("4", "b", "3")), base, "1 2")
+}
+
+func TestReplacementNeedsTheApprovalsOfTheFirstSubmitter(t *testing.T) {
+	n := newReadyNode(t)
+	n.addSubmitter("other", "a")
+	n.submitAs("other", newPayout("first", "a", "100.00 EUR"))
+	n.applyOperations(governance.SetLimits("other", nil, newEuroLimit(600, 1000)), governance.SetApprovers("other", nil, listApprovers(1, "x"), newEuroLimit(10000, 15000)))
+	base, replacement := n.store.GetSize(), newReplacement("1", "a", "first")
+	checkOutcome(t, n.submitAs("other", replacement), base, "approval_required")
+	checkOutcome(t, n.submitRequests(replacement), base, "approval_required")
+	checkOutcome(t, n.submitApproved("x", replacement), base, "0")
+	n.applyOperations(governance.RevokeSubmitter("other"))
+	checkOutcome(t, n.submitRequests(newReplacement("2", "a", "first")), base, "approval_required")
+	n.applyOperations(governance.SetLimits("backend", nil, newEuroLimit(600, 1000)), governance.SetApprovers("backend", nil, listApprovers(1, "y"), newEuroLimit(10000, 15000)))
+	base = n.store.GetSize()
+	checkOutcome(t, n.submitApproved("y", newReplacement("2", "a", "first")), base, "0")
 }

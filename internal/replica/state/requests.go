@@ -163,12 +163,16 @@ func (s *requestSequencer) addRequest(position int, request *protocol.Request) (
 	if message.err != nil && s.machine.blockVersion >= protocol.BlockVersion2 {
 		return loggedRequest{}, message.err
 	}
+	approvals := governance.RequestApprovals{Evidence: s.approvals, Position: position, IsReplacement: message.isReplacement()}
 	if message.isReplacement() && s.machine.blockVersion >= protocol.BlockVersion5 {
 		if err := s.checkFirstPayout(message.firstPayoutPosition, request.KeyID); err != nil {
 			return loggedRequest{}, earlyReplacementError{err}
 		}
+		first := s.getOwner(message.firstPayoutPosition)
+		if err := s.machine.governanceState.AuthorizeReplacement(s.machine.timestampMS, s.submitter, first.requestID, first.submitterID, approvals); err != nil {
+			return loggedRequest{}, err
+		}
 	}
-	approvals := governance.RequestApprovals{Evidence: s.approvals, Position: position}
 	if err := s.machine.governanceState.ChargeAmount(s.machine.timestampMS, s.submitter, number, message.amount, approvals); err != nil {
 		return loggedRequest{}, err
 	}
@@ -191,7 +195,7 @@ func (s *requestSequencer) addRequest(position int, request *protocol.Request) (
 		Attachment:       request.Opening,
 		KeyNumber:        uint32(number) + 1,
 	})
-	return loggedRequest{index: index, requestID: request.ID, keyID: request.KeyID, salt: request.Opening[:protocol.SaltSize], commitment: entry.Commitment}, nil
+	return loggedRequest{index: index, requestID: request.ID, keyID: request.KeyID, submitterID: s.submitterID, salt: request.Opening[:protocol.SaltSize], commitment: entry.Commitment}, nil
 }
 
 // checkFirstPayout returns an error unless the ID at position of the lookup is logged as a request

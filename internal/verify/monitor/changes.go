@@ -50,6 +50,9 @@ func (p *keyPermissions) applyOperation(operation *governance.Operation, isNamed
 		}
 		p.Grants[operation.SubmitterID] = kind == governance.KindGrantKeys
 		return true
+	case kind == governance.KindCopyGrants && p.Grants[operation.PredecessorID]:
+		p.Grants[operation.SubmitterID] = true
+		return true
 	case len(operation.KeyPatterns) > 0:
 		return isNamed
 	case kind == governance.KindRemoveApprover:

@@ -1,0 +1,74 @@
+package governance
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// A bank pays only one payout of a family, so a replacement can block its first payout. From block version 6, only a
+// submitter that could have signed that payout may therefore replace it. No entry says whether a payout needed
+// approval, and its message may be archived. So a replacement needs the approvals that any payout of its family can have needed.
+
+// ErrForeignReplacement refuses a replacement that CheckReplacementPrefix does not permit.
+var ErrForeignReplacement = errors.New("replaces does not start with the submitter's prefix, and is a payout of neither the submitter nor its predecessor")
+
+// AuthorizeReplacement returns nil if submitter may replace the payout firstID of firstSubmitterID. ChargeAmount then
+// checks the approvals of the key and of submitter.
+func (s *State) AuthorizeReplacement(timestampMS uint64, submitter *Submitter, firstID, firstSubmitterID []byte, approvals RequestApprovals) error {
+	if s.rulesVersion < protocol.BlockVersion6 {
+		return nil
+	}
+	first := s.submitters[string(firstSubmitterID)]
+	if err := s.CheckReplacementPrefix(submitter, first, firstID); err != nil {
+		return err
+	}
+	// The approvers of a revoked submitter can no longer be changed, so the sender's own stand in for them.
+	if first == nil || first == submitter || !first.hasApprovers() || first.Revoked && submitter.hasApprovers() {
+		return nil
+	}
+	if verdict := first.judgeReplacement(timestampMS, &approvals); verdict >= refuseUnapproved {
+		return first.buildReplacementRefusal(verdict, "submitter "+first.id+", which sent the first payout,", timestampMS, &approvals)
+	}
+	return nil
+}
+
+// CheckReplacementPrefix returns ErrForeignReplacement unless submitter could log firstID itself, or is or succeeds first,
+// which has logged it. It applies that rule under any block version. first may be nil.
+func (s *State) CheckReplacementPrefix(submitter, first *Submitter, firstID []byte) error {
+	if bytes.HasPrefix(firstID, []byte(submitter.prefix)) && submitter.hasCanonicalPrefix(firstID) {
+		return nil
+	}
+	// A snapshot is not trusted to be free of cycles.
+	for depth, current := 0, submitter; first != nil && current != nil && depth < MaxSubmitters; depth, current = depth+1, s.submitters[current.predecessorID] {
+		// A replacement of a submitter before block version 6 has recorded no predecessor, but has copied the prefix.
+		if current.id == first.id || first.Revoked && first.prefix != "" && first.prefix == current.prefix {
+			return nil
+		}
+	}
+	return ErrForeignReplacement
+}
+
+// hasApprovers reports whether a payout of this owner can need approval.
+func (r *spendingRules) hasApprovers() bool { return len(r.limits) > 0 && r.approvers != nil }
+
+// judgeReplacement is for an owner with approvers, and ignores the amount.
+func (r *spendingRules) judgeReplacement(timestampMS uint64, approvals *RequestApprovals) chargeVerdict {
+	switch {
+	case !r.approvers.isQuorumPossible():
+		return refuseExcess
+	case !approvals.hasQuorum(timestampMS, r.approvers):
+		return refuseUnapproved
+	}
+	return chargeOwner
+}
+
+func (r *spendingRules) buildReplacementRefusal(verdict chargeVerdict, ownerName string, timestampMS uint64, approvals *RequestApprovals) error {
+	reason := ownerName + " has approvers, so a payout with replaces needs their approval at any amount"
+	if set := r.approvers; verdict == refuseExcess {
+		return fmt.Errorf("%w: %s; it has %d approvers left, and their quorum is %d", ErrLimitExceeded, reason, len(set.Keys), set.Quorum)
+	}
+	return fmt.Errorf("%w: %s; %s", ErrApprovalRequired, reason, approvals.describeShortage(timestampMS, r.approvers))
+}
