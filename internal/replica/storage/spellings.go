@@ -155,7 +155,7 @@ func (x *requestIndex) selectMatches(probe *Probe, matches []Match) []Match {
 	if x.canonicalKeysBegin.Load() == 0 {
 		matches = slices.DeleteFunc(matches, isOtherSpelling)
 	}
-	getRank := func(match Match) int { return protocol.RankSpelling(match.Entry, probe.ids[match.Position]) }
+	getRank := func(match Match) int { return protocol.RankOwner(match.Entry, probe.ids[match.Position]) }
 	slices.SortFunc(matches, func(a, b Match) int {
 		if a.Position != b.Position {
 			return cmp.Compare(a.Position, b.Position)
