@@ -32,9 +32,21 @@ type GrantedSubmitter struct {
 // DescribeKeyAccess returns the KeyAccess of an active key.
 func (s *State) DescribeKeyAccess(number keytable.Number) KeyAccess {
 	isFrozen, rules := s.mergeStatuses(s.locateKey(number))
+	return s.describeAccess(isFrozen, rules, func(submitter *Submitter) bool { return s.isGranted(submitter, number) })
+}
+
+// DescribeNamespaceAccess returns the KeyAccess of those keys of namespace that have no grants, freeze or limits of their own.
+func (s *State) DescribeNamespaceAccess(namespace *Namespace) KeyAccess {
+	isFrozen, rules := s.mergeStatuses(noOrdinal, namespace.ordinal)
+	return s.describeAccess(isFrozen, rules, func(submitter *Submitter) bool {
+		return submitter.hasAllKeys || submitter.isGrantedNamespace(namespace)
+	})
+}
+
+func (s *State) describeAccess(isFrozen bool, rules spendingRules, isGranted func(*Submitter) bool) KeyAccess {
 	access := KeyAccess{Frozen: isFrozen, Limits: rules.limits.listBounds(), Approvers: rules.approvers.describeBounds(), Submitters: []GrantedSubmitter{}}
 	for id, submitter := range s.submitters {
-		if s.isGranted(submitter, number) {
+		if isGranted(submitter) {
 			access.Submitters = append(access.Submitters, GrantedSubmitter{
 				ID: id, Revoked: submitter.Revoked, Prefix: submitter.prefix, Limits: submitter.limits.listBounds(), Approvers: submitter.approvers.describeBounds(),
 				CanPay: !isFrozen && !submitter.Revoked && permitCommonPayout(rules, submitter.spendingRules),

@@ -23,6 +23,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/dev/devnet"
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/operator/submit"
 	"github.com/purlane/custody/internal/protocol"
@@ -141,7 +142,19 @@ func (l *testLog) testStatusPage(t *testing.T) {
 		cluster.RequireNoError(t, l.CreateDerivedKeys(t.Context(), 2))
 		l.applyOperations(t, governance.SetLimits("", []string{"merchant-*"}, newEuroLimit(700)))
 		tab.submitLookup(t, "key", "merchant-1", `(?s)EUR\s+at most 7.00.*Namespace\s+merchant-\*\s+Created by\s+gateway`)
-		tab.submitLookup(t, "key", "merchant-*", `(?s)as not frozen.*2 of at most 20,000,000 keys.*EUR\s+at most 7.00.*root key of a namespace`)
+		tab.submitLookup(t, "key", "merchant-*", `(?s)only within the restrictions.*2 of at most 20,000,000 keys.*EUR\s+at most 7.00.*gateway.*root key of a namespace`)
+		namespace := []string{"merchant-*"}
+		for _, step := range []struct {
+			operation governance.Operation
+			expected  string
+		}{
+			{governance.SetLimits("", namespace, newEuroLimit(0)), "unusable, because the limits refuse every payout"},
+			{governance.WithdrawKeys(devnet.SubmitterID, namespace), "unusable, because it is granted to no current submitter"},
+		} {
+			l.applyOperations(t, step.operation)
+			tab.submitLookup(t, "key", "merchant-*", step.expected)
+		}
+		tab.waitForValue(t, `document.querySelector("#lookup-result .verdict").className`, "warning")
 	})
 	t.Run("MarkupStaysText", func(t *testing.T) {
 		const markup = "<b>bold</b><img src=x>&amp;"
@@ -222,22 +235,27 @@ func (l *testLog) testPastedReceipts(t *testing.T, tab browser) {
 	tab.submitLookup(t, "request", text, `(?s)^The receipt is valid\n.*EUR 12\.50.*<b>Café</b>`)
 	tab.saveScreenshot(t, "receipt")
 	tab.submitLookup(t, "receipt", string(private.AppendJSON(nil)), "^The receipt is valid, but it does not show the payee")
+	withoutPayee := string(private.AppendJSON(nil))
+	tab.submitLookup(t, "receipt", "\ufeff"+text, "^The receipt is valid\n")
 	private.Instruction, private.InstructionSalt = []byte(payoutcases.Instruction), []byte(payoutcases.InstructionSalt)
 	tab.submitLookup(t, "receipt", string(private.AppendJSON(nil)), `(?s)^The receipt is valid\n.*José.*sepa.*Purlane.*DE02120300000000202051`)
 	tab.submitLookup(t, "request", text[:128], "not a complete receipt")
 	tab.submitLookup(t, "receipt", string(cancelled.Cancellation.AppendJSON(nil)), "^The cancellation is valid")
 	tab.submitLookup(t, "receipt", string(l.Sign(t, cluster.NewRequest(0)).AppendJSON(nil)), "not a payout")
 	batch := `{"results": [{"receipt": ` + text + `}, {"error": {"code": "forbidden", "detail": "key is frozen"}}]}`
-	tab.submitLookup(t, "request", batch, "(?s)^This is an error message, not a receipt.*key is frozen.*The receipt is valid")
+	tab.submitLookup(t, "request", batch, "(?s)^2 results: 1 not checked, 1 valid\n+This is an error message, not a receipt.*key is frozen.*The receipt is valid")
 	tab.saveScreenshot(t, "batch")
 	tab.submitLookup(t, "receipt", strings.Replace(batch, `"salt"`, `"message":"","salt"`, 1), "^The receipt is not valid")
 	signed.Signature[0] ^= 1
-	tab.submitLookup(t, "receipt", text+"\n"+string(signed.AppendJSON(nil)), "(?s)^The receipt is not valid.*The receipt is valid")
+	tab.submitLookup(t, "receipt", text+"\n"+string(signed.AppendJSON(nil)), "(?s)^2 results: 1 not valid or void, 1 valid\n+The receipt is not valid.*The receipt is valid")
+	tab.submitLookup(t, "receipt", strings.Repeat(withoutPayee+"\n", 11)+string(signed.AppendJSON(nil)),
+		"^12 results: 1 not valid or void, 11 valid with a warning\n+The receipt is not valid")
+	tab.waitUntilOnScreen(t, "#lookup-result .error")
 	tab.submitLookup(t, "receipt", "\n"+text[:200]+"\n"+text+"\n"+text[200:]+"\n\n"+string(signed.AppendJSON(nil)),
-		`(?s)^The receipt was not checked.*line 2\s+Request ID, not verified\s+pasted.*not checked.*line 4.*not valid.*line 6.*The receipt is valid.*line 3`)
+		`(?s)^4 results[^\n]+\n+The receipt is not valid.*line 6.*not checked.*line 2\s+Request ID, not verified\s+pasted.*not checked.*line 4.*The receipt is valid.*line 3`)
 	var indented bytes.Buffer
 	cluster.RequireNoError(t, json.Indent(&indented, []byte(text), "", "  "))
-	tab.submitLookup(t, "receipt", indented.String()+"\n"+batch, `(?s)^This is an error message.*line 10, element 2.*is valid.*line 1\s.*is valid.*line 10, element 1`)
+	tab.submitLookup(t, "receipt", indented.String()+"\n"+batch, `(?s)^3 results[^\n]+\n+This is an error message.*line 10, element 2.*is valid.*line 1\s.*is valid.*line 10, element 1`)
 	tab.waitForValue(t, `location.hash + performance.getEntriesByType("resource")
 		.filter(entry => entry.startTime >= pasteStartTime).map(entry => entry.name.slice(location.origin.length)).join("")`,
 		"^(/status|/history|/checkpoint|/lookup/voids)+$")

@@ -75,7 +75,9 @@ func (l *testLog) testStatements(t *testing.T, tab browser) {
 	})
 	tab.waitForText(t, "#parties", "Block time ahead")
 	tab.waitForValue(t, `document.querySelector("#parties").innerText.includes("Leader")`, "false")
-	tab.submitLookup(t, "key", "key-3", "(?s)^This party last knew key-3 as active.*may be out of date")
+	tab.submitLookup(t, "key", "key-3", "(?s)^This party last knew key-3 as active.*The cluster cannot sign now")
+	setReport(func(r *status.Report) { r.Contributing = false })
+	tab.submitLookup(t, "key", "key-4", "(?s)^This party last knew key-4 as active.*may be out of date")
 	for _, phase := range []status.Phase{status.PhaseRetired, status.PhaseStandby} {
 		setReport(func(r *status.Report) { r.Phase, r.Summary, r.KeyCount = phase, string(phase), 0 })
 		tab.waitForText(t, "#health", string(phase))

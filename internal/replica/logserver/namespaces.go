@@ -23,6 +23,7 @@ type Namespace struct {
 type namespaceLookup struct {
 	Root provenEntry `json:"root"`
 	Namespace
+	Submitters []governance.GrantedSubmitter `json:"submitters"`
 }
 
 func (v *view) serveNamespaceLookup(_ *http.Request, prefix string) (response, error) {
@@ -38,7 +39,7 @@ func (v *view) serveNamespaceLookup(_ *http.Request, prefix string) (response, e
 	if err != nil {
 		return response{}, err
 	}
-	return newJSONResponse(namespaceLookup{root, namespace})
+	return newJSONResponse(namespaceLookup{root, namespace, v.source.DescribeKeyAccess(prefix + protocol.NamespaceSuffix).Submitters})
 }
 
 // parseKeyPage parses the <size>/<prefix>?offset= of a page of a namespace's keys.

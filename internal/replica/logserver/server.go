@@ -75,6 +75,7 @@ type Source interface {
 	GetPermissions() governance.Permissions
 	SignState(size uint64, stateHash [sha256.Size]byte) []byte
 	IsProposalApplied(digest protocol.Digest) bool
+	// DescribeKeyAccess also takes the name PREFIX* of a namespace.
 	DescribeKeyAccess(id string) governance.KeyAccess
 	ListVoids() governance.Voids
 	// ListProposalIndexes and SignProposalList return the list for a size that is at most the published one.

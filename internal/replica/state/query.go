@@ -55,10 +55,13 @@ func (m *Machine) FindKey(id []byte) (Key, bool) {
 	return m.describeKey(number), true
 }
 
-// DescribeKeyAccess returns who may use an active key and within which limits, or the zero value for any other ID.
+// DescribeKeyAccess returns who may use an active key, or the keys of the namespace PREFIX*, and within which limits, or the zero value for any other ID.
 func (m *Machine) DescribeKeyAccess(id string) governance.KeyAccess {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
+	if namespace := m.governanceState.FindNamespace([]byte(id)); namespace != nil && namespace.GetName() == id {
+		return m.governanceState.DescribeNamespaceAccess(namespace)
+	}
 	number, found := m.governanceState.FindActiveKey([]byte(id))
 	if !found {
 		return governance.KeyAccess{}

@@ -12,12 +12,18 @@ function summarizeAccess({ frozen, limits, submitters }) {
   return isRestricted ? ["warning", "usable only within the restrictions below"] : ["success", "active"];
 }
 
-export function renderKeyVerdict(id, access, isCurrent) {
+// renderAccessVerdict takes the party's report, which shows whether its answer is current.
+function renderAccessVerdict(name, access, report, explanation) {
   const [className, state] = summarizeAccess(access);
-  return isCurrent
-    ? createVerdict(className, `This party reports ${id} as ${state}`, "This answer is not verified, and does not prove that the key has no later request.")
-    : createVerdict("unknown", `This party last knew ${id} as ${state}`, "It takes no part in signing now, so its answer may be out of date. Open another party's page.");
+  if (report.contributing && report.can_sign) return createVerdict(className, `This party reports ${name} as ${state}`, explanation);
+  const hasNoQuorum = !report.can_sign && !report.cut_off && report.ready && report.phase === "member";
+  return createVerdict("unknown", `This party last knew ${name} as ${state}`, hasNoQuorum
+    ? "The cluster cannot sign now, so no key signs, and no party can confirm this answer."
+    : "It takes no part in signing now, so its answer may be out of date. Open another party's page.");
 }
+
+export const renderKeyVerdict = (id, access, report) =>
+  renderAccessVerdict(id, access, report, "This answer is not verified, and does not prove that the key has no later request.");
 
 const describeBound = (bound) => (bound ? `at most ${bound}` : "any amount");
 const describeLimit = (limit) => `${describeBound(limit.max_amount)} in one payout, ${describeBound(limit.max_daily_total)} in any 24 hours`;
@@ -44,19 +50,25 @@ function describeSubmitter({ revoked, request_id_prefix: prefix, limits, approve
 
 const renderLimits = (limits) => createFieldList(Object.fromEntries(limits.map((limit) => [limit.currency, describeLimit(limit)])));
 
-export const renderNamespace = (name, { key_count: keyCount, max_keys: maxKeys, frozen, limits, approvers }) => [
-  createVerdict(frozen ? "warning" : "success", `This party reports the namespace ${name} as ${frozen ? "frozen" : "not frozen"}`,
-    `It has ${formatNumber(keyCount)} of at most ${formatNumber(maxKeys)} keys. This answer is not verified. A key can have its own freeze and limits, so look it up too.`),
+const renderSubmitters = (submitters) => [
+  createElement("h3", "", "Submitters"),
+  createFieldList(Object.fromEntries(submitters.map((submitter) => [submitter.submitter_id, describeSubmitter(submitter)]))),
+];
+
+export const renderNamespace = (name, { key_count: keyCount, max_keys: maxKeys, ...access }, report) => [
+  renderAccessVerdict(`the namespace ${name}`, access, report, "This answer is not verified."),
+  createElement("p", "", `It has ${formatNumber(keyCount)} of at most ${formatNumber(maxKeys)} keys. A key can have its own grants, freeze and limits, so look it up too.`),
   createElement("h3", "", "Spending limits of each key"),
-  renderLimits(limits),
-  renderExplanation(limits.length > 0 ? "A key without its own limits signs only payouts in these currencies." : "The namespace sets no limit.", describeApprovers(limits, approvers)),
+  renderLimits(access.limits),
+  renderExplanation(access.limits.length > 0 ? "A key without its own limits signs only payouts in these currencies." : "The namespace sets no limit.",
+    describeApprovers(access.limits, access.approvers)),
+  ...renderSubmitters(access.submitters),
 ];
 
 export const renderKeyAccess = ({ limits, approvers, submitters }) => [
   createElement("h3", "", "Spending limits"),
   renderLimits(limits),
   renderExplanation(limits.length > 0 ? "The key signs only payouts in these currencies." : "The key has no limit of its own.", describeApprovers(limits, approvers)),
-  createElement("h3", "", "Submitters"),
-  createFieldList(Object.fromEntries(submitters.map((submitter) => [submitter.submitter_id, describeSubmitter(submitter)]))),
+  ...renderSubmitters(submitters),
   createElement("p", "", "A request needs a submitter that is granted the key, and must fit the limits of both. What remains of a daily total is not public."),
 ];

@@ -51,6 +51,13 @@ function decodeEntry(entry) {
 
 const renderEntry = (title, entry) => [createElement("h3", "", title), createFieldList(decodeEntry(entry))];
 
+// renderEntryVoid returns one verdict for a request that is void or may be so, and none for any other entry.
+function renderEntryVoid(voids, entry) {
+  const { Submitter: submitterID, Time: time } = decodeEntry(entry);
+  const verdict = entry[0] === 1 && renderVoid(voids, { submitterID, loggedAt: new Date(time) });
+  return verdict ? [verdict] : [];
+}
+
 function renderProvenEntry(label, { entry, proof }) {
   const [, index] = proof.match(/^index (\d+)$/m);
   const details = createElement("details", "", createElement("summary", "", "Inclusion proof"), createElement("pre", "", proof));
@@ -69,8 +76,9 @@ const lookupByKind = new Map(Object.entries({
     notFound: ["This party has no such entry", "Its log is not that long yet."],
     async renderResult(text) {
       const index = BigInt(text.replaceAll(",", ""));
-      const entry = new Uint8Array(await (await fetchPath(`entry/${index}`)).arrayBuffer());
-      return [...renderEntry(`Entry ${index}`, entry), createElement("p", "note", "This is one party's unverified answer. An entry does not show that anything was paid.")];
+      const [response, voids] = await Promise.all([fetchPath(`entry/${index}`), fetchVoids()]);
+      const entry = new Uint8Array(await response.arrayBuffer());
+      return [...renderEntryVoid(voids, entry), ...renderEntry(`Entry ${index}`, entry), createElement("p", "note", "This is one party's unverified answer. An entry does not show that anything was paid.")];
     },
   },
   request: {
@@ -80,15 +88,15 @@ const lookupByKind = new Map(Object.entries({
       "That does not prove that the payout failed: it may still be logged and signed. Do not reissue it. Ask the payment backend to retry the same ID or to cancel it."],
     async renderResult(id) {
       const [proven, voids] = await Promise.all([fetchJSON(getLookupPath("request", id)), fetchVoids()]);
-      const { Submitter: submitterID, Time: time, "Request ID": loggedID } = decodeEntry(decodeBase64(proven.entry));
+      const entry = decodeBase64(proven.entry), loggedID = decodeEntry(entry)["Request ID"], voidVerdicts = renderEntryVoid(voids, entry);
       if (loggedID !== id) {
-        return [createVerdict("warning", "This party reports another spelling of this request ID",
+        return [...voidVerdicts, createVerdict("warning", "This party reports another spelling of this request ID",
           `The log has this UUID as ${loggedID}. Do not reissue the payout. Ask the payment backend to retry or to cancel it in that spelling.`),
         ...renderProvenEntry("Entry", proven)];
       }
-      const verdict = decodeBase64(proven.entry)[0] === 6
+      const verdict = entry[0] === 6
         ? createVerdict("warning", "This party reports the request ID as cancelled", "This answer is not verified. The proof is the cancellation that the payment backend holds.")
-        : renderVoid(voids, { submitterID, loggedAt: new Date(time) }) ?? createVerdict("success", "This party reports the request as logged",
+        : voidVerdicts[0] ?? createVerdict("success", "This party reports the request as logged",
           "It may be signed already or later, so do not reissue it. The entry does not show the amount or the beneficiary, or that it was signed or paid.");
       return [verdict, ...renderProvenEntry("Entry", proven)];
     },
@@ -99,12 +107,12 @@ const lookupByKind = new Map(Object.entries({
     notFound: ["This party knows no such key", "Check the spelling and the letter case. A new key appears only after it has been generated."],
     async renderResult(id) {
       if (id.endsWith("*")) {
-        const { root, ...namespace } = await fetchJSON(getLookupPath("namespace", id.slice(0, -1)));
-        return [...renderNamespace(id, namespace), ...renderProvenEntry("Root key: entry", root)];
+        const [{ root, ...namespace }, report] = await Promise.all([fetchJSON(getLookupPath("namespace", id.slice(0, -1))), fetchJSON("status")]);
+        return [...renderNamespace(id, namespace, report), ...renderProvenEntry("Root key: entry", root)];
       }
       const [{ activation, head, ...access }, report] = await Promise.all([fetchJSON(getLookupPath("key", id)), fetchJSON("status")]);
       return [
-        renderKeyVerdict(id, access, report.contributing && report.can_sign),
+        renderKeyVerdict(id, access, report),
         ...renderKeyAccess(access),
         ...(head.entry === activation.entry ? [] : renderProvenEntry("Latest request: entry", head)),
         ...renderProvenEntry("Activation: entry", activation),

@@ -6,6 +6,9 @@ import { fetchVoids, renderVoid } from "./voids.js";
 
 const maxReceiptCount = 100;
 
+// labelByClassName has each class of a verdict, the worst first.
+const labelByClassName = { error: "not valid or void", unknown: "not checked", warning: "valid with a warning", success: "valid" };
+
 const fetchPolicy = () => fetchText("policy").catch(() => null);
 
 // The policy is fetched with the page, and again only after the membership has changed.
@@ -113,12 +116,12 @@ async function checkResults(values, voids) {
   return Promise.allSettled(values.map(({ text }) => renderResult(policy, voids, text)));
 }
 
-// renderReceipts takes one JSON value, or several objects that each start a line.
+// renderReceipts takes one JSON value, or several objects that each start a line. A byte-order mark may precede each.
 export async function renderReceipts(text) {
   if (!isSecureContext) return renderUnchecked("A browser verifies signatures only on an https page. Open this page over https.");
   if (!await policyText) policyText = fetchPolicy();
   if (!await policyText) return renderUnchecked("This party did not send its trust policy. Open another party's page.");
-  const values = splitLines(text).flatMap(splitResults);
+  const values = splitLines(text.replace(/^\uFEFF/gm, "")).flatMap(splitResults);
   if (values.length > maxReceiptCount) return renderUnchecked(`This page checks at most ${maxReceiptCount} receipts at a time, and the text has ${values.length}.`);
   const voids = await fetchVoids();
   let outcomes = await checkResults(values, voids);
@@ -130,9 +133,11 @@ export async function renderReceipts(text) {
     const [verdict, ...details] = value ?? renderFailure(reason);
     return values.length > 1 ? [verdict, renderPosition(values[index], !value), ...details] : [verdict, ...details];
   });
-  // Failures come first, so that valid receipts cannot push one off the screen.
-  const isValid = ([verdict]) => verdict.classList.contains("success");
-  return [...results.sort((a, b) => isValid(a) - isValid(b)).flat(), createElement("p", "note",
+  // The worst results come first, so that better ones cannot push one off the screen.
+  const groups = Object.entries(labelByClassName).map(([className, label]) => ({ label, members: results.filter(([verdict]) => verdict.classList.contains(className)) }));
+  const counts = groups.filter(({ members }) => members.length > 0).map(({ label, members }) => `${members.length} ${label}`);
+  const summary = results.length > 1 ? [createElement("p", "counts", `${results.length} results: ${counts.join(", ")}`)] : [];
+  return [...summary, ...groups.flatMap(({ members }) => members.flat()), createElement("p", "note",
     "Checked in this browser; nothing of it was sent. This is not sufficient for paying: the page, the policy and the voids come from one party, " +
     "and only custody bank accept checks the bank, the key and the earlier payments.")];
 }
