@@ -58,7 +58,7 @@ func (c *cancelCommand) buildRequest(ctx context.Context) (expectedRequest, erro
 	if err != nil {
 		return expectedRequest{}, err
 	}
-	file, err := payoutfile.OpenFile(ctx, c.Expected, options)
+	file, err := openExpectedFile(ctx, c.Expected, options)
 	if err != nil {
 		return expectedRequest{}, err
 	}
@@ -67,6 +67,9 @@ func (c *cancelCommand) buildRequest(ctx context.Context) (expectedRequest, erro
 	switch {
 	case err != nil:
 		return expectedRequest{}, err
+	case file.invalidRows[c.RequestID] != nil:
+		return expectedRequest{}, fmt.Errorf("nothing is decided, because a row of request_id %q is invalid: %w\n"+
+			"correct or remove that row, or pass --key instead of --expected to cancel the ID without a comparison", c.RequestID, file.invalidRows[c.RequestID])
 	case row == nil:
 		return expectedRequest{}, fmt.Errorf("%s has no payout with request_id %q", c.Expected, c.RequestID)
 	case c.Key != "" && c.Key != row.KeyID:

@@ -2,10 +2,8 @@ package main
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"sync/atomic"
 	"time"
@@ -27,7 +25,7 @@ type monitorCommand struct {
 	Keys           []string        `name:"key" placeholder:"KEY_ID" help:"Also list the new entries of these keys or namespaces, such as 'merchant-*', and the changes of their permissions. Repeat the flag, or separate IDs with commas."`
 	Receipts       string          `placeholder:"FILE" help:"With --key: report payouts that have no receipt in FILE."`
 	ExpectedIDs    string          `name:"expected-ids" placeholder:"FILE" help:"With --key: report payouts whose request ID is not a line of FILE."`
-	Expected       string          `placeholder:"FILE" help:"With --key and --receipts: report payouts that the payout file FILE lacks, or has with another message."`
+	Expected       []string        `sep:"none" placeholder:"FILE" help:"With --key and --receipts: report payouts that the payout file FILE lacks, or has with another message. Repeatable."`
 	ReceiptsOnly   bool            `help:"With --receipts: accept every payout that has a receipt. A thief's payout then passes once you hold its receipt."`
 	ExpectedFormat payoutFileFlags `embed:""`
 	Grace          time.Duration   `default:"30s" help:"How long a logged payout may be missing from those files."`
@@ -47,11 +45,11 @@ func (c *monitorCommand) Validate() error {
 		return errors.New("--grace must not be negative")
 	case len(c.Keys) == 0 && (c.Receipts != "" || c.ExpectedIDs != ""):
 		return errors.New("--receipts and --expected-ids require --key")
-	case c.Expected != "" && c.Receipts == "":
+	case len(c.Expected) > 0 && c.Receipts == "":
 		return errors.New("--expected requires --receipts, because only a receipt shows the logged message")
-	case c.ReceiptsOnly && (c.Receipts == "" || c.Expected != "" || c.ExpectedIDs != ""):
+	case c.ReceiptsOnly && (c.Receipts == "" || len(c.Expected) > 0 || c.ExpectedIDs != ""):
 		return errors.New("--receipts-only requires --receipts, and excludes --expected and --expected-ids")
-	case c.Receipts != "" && c.Expected == "" && c.ExpectedIDs == "" && !c.ReceiptsOnly:
+	case c.Receipts != "" && len(c.Expected) == 0 && c.ExpectedIDs == "" && !c.ReceiptsOnly:
 		return errors.New("--receipts requires --expected or --expected-ids from your own records, because a thief's payout has a receipt too; to accept every payout that has one, pass --receipts-only")
 	case c.Once && c.MetricsListen != "":
 		return errors.New("--metrics-listen cannot be used with --once")
@@ -81,7 +79,7 @@ func (c *monitorCommand) Run(ctx context.Context) error {
 	}
 	if len(c.Keys) > 0 {
 		configuration.Keys = &monitor.KeyConfig{
-			IDs: c.Keys, ReceiptsFile: c.Receipts, ExpectedIDsFile: c.ExpectedIDs, ExpectedFile: c.Expected, ReadExpected: newExpectedReader(readOptions),
+			IDs: c.Keys, ReceiptsFile: c.Receipts, ExpectedIDsFile: c.ExpectedIDs, ExpectedFiles: c.Expected, ReadExpected: newExpectedReader(readOptions),
 			NormalizeMessage: payoutfile.NormalizeMessage, GracePeriod: c.Grace, MaxLag: c.MaxLag, EmitEntries: printer.PrintEntries, EmitChanges: printer.PrintChanges,
 		}
 	}
@@ -112,12 +110,6 @@ func (c *monitorCommand) Run(ctx context.Context) error {
 		})
 	})
 	return group.Wait()
-}
-
-func newExpectedReader(options payoutfile.ReadOptions) func(context.Context, io.Reader, func(string, [sha256.Size]byte)) error {
-	return func(ctx context.Context, input io.Reader, visit func(requestID string, messageHash [sha256.Size]byte)) error {
-		return payoutfile.VisitMessageHashes(ctx, input, options, visit)
-	}
 }
 
 // alertError ends a single pass that raised an alert.

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -94,41 +93,4 @@ func fetchCurrentState(ctx context.Context, policy *receipt.Policy) (*logclient.
 		return nil, fmt.Errorf("fetch the voids: %w", err)
 	}
 	return state, nil
-}
-
-// expectedFiles holds the payouts that the platform intended.
-type expectedFiles []*payoutfile.File
-
-func openExpectedFiles(ctx context.Context, paths []string, options payoutfile.ReadOptions) (files expectedFiles, err error) {
-	for _, path := range paths {
-		file, err := payoutfile.OpenFile(ctx, path, options)
-		if err != nil {
-			files.closeFiles()
-			return nil, err
-		}
-		files = append(files, file)
-	}
-	return files, nil
-}
-
-func (f expectedFiles) closeFiles() {
-	for _, file := range f {
-		file.Close()
-	}
-}
-
-func (f expectedFiles) findMessage(requestID string) (message []byte, err error) {
-	for _, file := range f {
-		request, err := file.FindRow(requestID)
-		switch {
-		case err != nil:
-			return nil, err
-		case request == nil:
-		case message != nil && !bytes.Equal(message, request.Message):
-			return nil, fmt.Errorf("two files of --expected have different payouts with request_id %q", requestID)
-		default:
-			message = request.Message
-		}
-	}
-	return message, nil
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -63,4 +64,42 @@ func TestReceiptsAloneSufficeOnlyOnRequest(t *testing.T) {
 
 	f.log.AddEntries(f.ApproveProposal(governance.VoidPayouts(logtest.SubmitterID, time.UnixMilli(logtest.TimestampMS)))...)
 	f.checkExitCodes(2, 0, f.publishReceipts(index), "--receipts-only")
+}
+
+// addPayout logs a payout of EUR 10 without a reference.
+func (f *readerFixture) addPayout(requestID string) uint64 {
+	return f.log.AddMessage("key-1", requestID, fmt.Appendf(nil,
+		`{"amount":"10.00","beneficiary":"B","currency":"EUR","key_id":"key-1","reference":"","request_id":%q,"type":"custody/payout/v1"}`, requestID))
+}
+
+func TestExportIsComparedTogetherWithItsCorrection(t *testing.T) {
+	f := newReaderFixture(t)
+	receiptsFile := f.publishReceipts(f.addPayout("exported"), f.addPayout("corrected"), f.addPayout("recorded"))
+	options := []string{
+		"--profile", f.writeInput("profile.toml", "version = 1\n[fields]\nrequest_id = '{No}'\nkey_id = 'key-1'\namount = '{Total}'\ncurrency = 'EUR'\nbeneficiary = '{Payee}'\n"),
+		"--expected", f.writeInput("export.csv", "No,Payee,Total\nexported,B,10.00\n"),
+		"--expected", f.writeInput("correction.csv", expectedHeader+"corrected,key-1,10.00,EUR,B,\n"),
+	}
+	f.checkExitCodes(2, 1, receiptsFile, options...)
+	options = append(options, "--expected", f.writeInput("records.jsonl", `{"request_id":"recorded","key_id":"key-1","amount":"10.00","currency":"EUR","beneficiary":"B"}`))
+	f.checkExitCodes(0, 0, receiptsFile, options...)
+	f.checkExitCodes(1, 1, receiptsFile, append(options, "--expected", f.writeInput("conflict.csv", expectedHeader+"exported,key-1,20.00,EUR,B,\n"))...)
+}
+
+func TestRefusedRowMattersOnlyIfItsIDIsLogged(t *testing.T) {
+	const header, refused = "request_id,key_id,amount,currency,beneficiary,reference,account\n", "refused,key-1,10.00,EUR,B,,DE89370400440532013001\n"
+	f := newReaderFixture(t)
+	paidIndex, records := f.addPayout("paid"), f.writeInput("records.csv", header+"paid,key-1,10.00,EUR,B,,\n"+refused)
+	f.checkExitCodes(0, 0, f.publishReceipts(paidIndex), "--expected", records)
+	assert.RequireValue((&cancelCommand{Expected: records, RequestID: "paid"}).buildRequest(t.Context()))
+	_, err := (&cancelCommand{Expected: records, RequestID: "refused"}).buildRequest(t.Context())
+	assert.CheckErrorText(t, err, "nothing is decided")
+
+	receiptsFile := f.publishReceipts(paidIndex, f.addPayout("refused"))
+	f.checkExitCodes(2, 1, receiptsFile, "--expected", records)
+	monitorOptions := []string{"monitor", "--once", "--key=key-1", "--state", t.TempDir(), "--policy", f.writeInput("policy.txt", string(f.PolicyText)), "--receipts", receiptsFile}
+	if code := runCommand(append(monitorOptions, "--expected", records, "--expected-ids", f.writeInput("ids", "refused\n"))); code != 1 {
+		t.Errorf("got exit code %d for a listed ID whose row is invalid, expected 1", code)
+	}
+	f.checkExitCodes(0, 0, receiptsFile, "--expected", records, "--expected", f.writeInput("corrected.csv", header+"refused,key-1,10.00,EUR,B,,\n"))
 }

@@ -36,6 +36,9 @@ func OpenFile(ctx context.Context, path string, options ReadOptions) (*File, err
 	}
 	if err = cmp.Or(err, file.writer.Flush()); err != nil {
 		file.Close()
+		if options.IsExpected {
+			return nil, fmt.Errorf("the expected file %s is invalid, so nothing was compared with it:\n%w", path, err)
+		}
 		return nil, NewRefusal(path, err)
 	}
 	return file, nil

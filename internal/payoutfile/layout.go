@@ -157,6 +157,12 @@ func (l *layout) newFieldError(r *row, f field, cause error) *RowError {
 	return err
 }
 
+// isRequired reports whether the file, and each row of JSON Lines, must have the column with index.
+func (l *layout) isRequired(index int) bool {
+	isReference := l.profile.isStandard && index == int(fieldReference)
+	return !l.profile.columns[index].isOptional && (!isReference || !l.options.IsExpected || l.separator != 0)
+}
+
 // checkColumns returns an error if the file lacks a column of the profile, or has one that the user's profile does not list.
 func (l *layout) checkColumns() (err error) {
 	if l.duplicateErr != nil {
@@ -164,7 +170,7 @@ func (l *layout) checkColumns() (err error) {
 	}
 	var missing, unlisted []string
 	for index, expected := range l.profile.columns {
-		if !expected.isOptional && l.findColumn(index) == nil {
+		if l.isRequired(index) && l.findColumn(index) == nil {
 			missing = append(missing, expected.name)
 		}
 	}

@@ -91,7 +91,7 @@ func findField(name string) int {
 func (l *layout) parsePayout(r *row, amounts *amountParser) (parsed receipt.Payout, problems []*RowError) {
 	for index, expected := range l.profile.columns {
 		switch c := r.cells[index]; {
-		case c.column == nil && !expected.isOptional && l.profile.isStandard:
+		case c.column == nil && l.isRequired(index) && l.profile.isStandard:
 			return parsed, []*RowError{{Line: r.line, Field: expected.name, Cause: errors.New("field is missing")}}
 		case !expected.permitsValue(c.value):
 			problems = append(problems, &RowError{Line: r.line, Cause: fmt.Errorf("the column %.64q has %.40q, but the profile requires one of %.40q", expected.name, c.value, expected.permittedValues)})

@@ -35,6 +35,12 @@ type ReadOptions struct {
 	FindAbsentKeys func() ([]string, error)
 	// IsSigning refuses a file without rows, and the values that only a backend can sign.
 	IsSigning bool
+	// IsExpected reads a user's records, which are only compared. A row of JSON Lines may then lack its reference, as in
+	// the gateway's API. A file that lacks a column of Profile and has the standard ones is read without it.
+	IsExpected bool
+	// SkipInvalidRow is optional, and gets each row that has a valid request ID but no message, such as one that a gateway
+	// has refused. The row is then no error, and the file has no payout for it.
+	SkipInvalidRow func(requestID string, problem *RowError)
 	// SpoolDirectory holds the temporary file of the rows. The default is os.TempDir.
 	SpoolDirectory string
 

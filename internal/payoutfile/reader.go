@@ -57,6 +57,9 @@ func newRowReader(input io.Reader, l *layout) (readRow func() (row, error), err 
 		return nil, errors.New("--key and --executing-bank are only for a pain.001 file; another file needs the columns, or a --profile with their values")
 	}
 	text := bufio.NewReaderSize(decodeText(raw), MaxRowSize)
+	if l.options.IsExpected && !l.profile.isStandard && !hasColumns(text, l.options, l.profile) && hasColumns(text, l.options, standardProfile) {
+		l.profile = standardProfile
+	}
 	if l.profile.isStandard {
 		isPrivate, err := hasScheme(text, l.options)
 		if err != nil {
@@ -66,6 +69,23 @@ func newRowReader(input io.Reader, l *layout) (readRow func() (row, error), err 
 		}
 	}
 	return selectRowReader(text, l)
+}
+
+// hasColumns reports whether the start of text has all columns that profile requires. It consumes nothing.
+func hasColumns(text *bufio.Reader, options *ReadOptions, profile *Profile) bool {
+	start, _ := text.Peek(MaxRowSize) // The reader of the whole file meets any error again.
+	probe := &layout{options: options, profile: profile}
+	readRow, err := selectRowReader(bufio.NewReaderSize(bytes.NewReader(start), MaxRowSize), probe)
+	// The header of CSV has all columns, and JSON Lines adds them with each row.
+	for isRowError := false; probe.separator == 0 && (err == nil || isRowError); _, isRowError = errors.AsType[*RowError](err) {
+		_, err = readRow()
+	}
+	for index := range profile.columns {
+		if probe.isRequired(index) && probe.findColumn(index) == nil {
+			return false
+		}
+	}
+	return true
 }
 
 func selectRowReader(text *bufio.Reader, l *layout) (readRow func() (row, error), err error) {

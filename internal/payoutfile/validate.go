@@ -111,7 +111,9 @@ func (v *validator) addRows(chunk []checkedRow) error {
 			return fmt.Errorf("file has more than %d rows; split it", MaxRows)
 		}
 		v.usedPointDefault, v.hasDecimalComma = v.usedPointDefault || r.amounts.usedPointDefault, v.hasDecimalComma || r.amounts.hasDecimalComma
+		isSkipped := v.canSkipRow(r)
 		if v.usedPointDefault && v.hasDecimalComma && (r.amounts.usedPointDefault || r.amounts.hasDecimalComma) {
+			isSkipped = false // The other rows may be misread.
 			r.problems = append(r.problems, v.newFieldError(&r.row, fieldAmount, errors.New("a decimal comma makes the file's amounts of the form 1.234 ambiguous; use one decimal separator")))
 		}
 		v.addSamples(r)
@@ -121,11 +123,29 @@ func (v *validator) addRows(chunk []checkedRow) error {
 			}
 		}
 		v.nameTransaction(r)
+		if isSkipped {
+			v.options.SkipInvalidRow(r.payout.RequestID, r.problems[0])
+			continue
+		}
 		for _, problem := range r.problems {
 			v.problems.AddError(problem)
 		}
 	}
 	return nil
+}
+
+// canSkipRow reports whether r is for ReadOptions.SkipInvalidRow. It is not if the profile's requirements or an unsigned cell
+// refuse it, since the file may then have another meaning. The totals of a pain.001 file cover all its transactions.
+func (v *validator) canSkipRow(r *checkedRow) bool {
+	if v.options.SkipInvalidRow == nil || v.isInitiation || r.problems == nil || r.message != nil || r.payout.RequestID == "" {
+		return false
+	}
+	for index, expected := range v.profile.columns {
+		if !expected.permitsValue(r.cells[index].value) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(r.problems, func(problem *RowError) bool { return problem.Field == fieldNames[fieldRequestID] })
 }
 
 // addPayout makes the checks that depend on earlier rows.

@@ -12,3 +12,4 @@ Status: fixed. Rank 1.
 The same mistake was sought in all 21 routes that a reader requests. One other unverified number had an effect, in [the starts of a chain's pages](auditor-false-chain-starts-throttle-monitor.md).
 
 **Test.** `TestNoExtremeNumberCrashesAReader` puts ten extreme values in place of the numbers of each route, at all seven parties, and calls each kind of read. `FuzzResponses` does the same with arbitrary bytes. Both also fail on a wrong result.
+The original reproduction was rerun with `--receipts-only`, which `reconcile` now requires without `--expected`.

@@ -12,3 +12,4 @@ Status: fixed. Rank 1.
 This stops existing jobs on purpose. Without `--expected`, `reconcile` now also needs five reachable parties, because it must know that its list of voids is current.
 
 **Test.** `TestReceiptsAloneSufficeOnlyOnRequest`.
+The original reproduction was rerun as it was, and with `--receipts-only`.

@@ -30,7 +30,7 @@ func (f *keyFollower) compareEarlierReceipts() {
 				f.addUnknown(key, requestID, 0, f.files.getRowHash(requestID))
 			}
 		}
-		if key.IsRuleAssumed && f.config.ExpectedFile != "" {
+		if key.IsRuleAssumed && len(f.config.ExpectedFiles) > 0 {
 			key.RecheckIndex = key.HeadIndex
 			if key.Walk != nil {
 				key.RecheckIndex = key.Walk.HeadIndex

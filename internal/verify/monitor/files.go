@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/purlane/custody/internal/platform/process"
 	"github.com/purlane/custody/internal/verify/receiptfile"
 	"github.com/purlane/custody/receipt"
 )
@@ -25,9 +24,11 @@ const tailSize = 64 << 10
 // proportional to the merchant's own files.
 type merchantFiles struct {
 	// verifier has policy.
-	policy                              *receipt.Policy
-	verifier                            *receipt.Verifier
-	receiptsFile, idsFile, expectedFile watchedFile
+	policy                *receipt.Policy
+	verifier              *receipt.Verifier
+	receiptsFile, idsFile watchedFile
+	// payoutFiles has an element for each of KeyConfig.ExpectedFiles.
+	payoutFiles []payoutFile
 	// verifiedSize is the end of a line of the receipts file, up to which the file
 	// is valid. verifiedTail precedes it, and shows whether the file only grew.
 	verifiedSize int64
@@ -36,6 +37,8 @@ type merchantFiles struct {
 	// expectedIDs and expectedMessages are nil unless their file is configured and read.
 	expectedIDs      map[string]bool
 	expectedMessages map[string]messageHash
+	// conflictErr names a request ID that has different rows in two payout files, or is nil.
+	conflictErr error
 	// unterminatedID is the last line of the ID file if that has no line end, or "".
 	unterminatedID string
 	// outcomes has the hash of a receipt's message, or the zero value for a cancellation.
@@ -107,7 +110,7 @@ func (f *keyFollower) reloadFiles(ctx context.Context) {
 		// The receipts that failed may be of the new epoch.
 		f.files.policy, f.files.verifier, f.files.receiptsFile.retryAt = policy, receipt.NewVerifier(policy), time.Time{}
 	}
-	rowsErr := f.files.expectedFile.readIfChanged(ctx, f.config.ExpectedFile, f.readExpectedMessages)
+	rowsErr := f.readPayoutFiles(ctx)
 	idsErr := f.files.idsFile.readIfChanged(ctx, f.config.ExpectedIDsFile, f.readExpectedIDs)
 	receiptsErr := f.files.receiptsFile.readIfChanged(ctx, f.config.ReceiptsFile, f.readReceipts)
 	f.mutex.Lock()
@@ -147,22 +150,6 @@ func mergeRecords[Value bool | messageHash](previous, records map[string]Value, 
 	}
 	maps.Copy(previous, records)
 	return previous
-}
-
-func (f *keyFollower) readExpectedMessages(ctx context.Context) error {
-	file, err := process.OpenInput(ctx, f.config.ExpectedFile)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	hashes := map[string]messageHash{}
-	err = f.config.ReadExpected(ctx, progressReader{file, &f.hasReadData}, func(requestID string, hash [sha256.Size]byte) {
-		hashes[requestID] = hash
-	})
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.files.expectedMessages, f.hasNewRows = mergeRecords(f.files.expectedMessages, hashes, err == nil), true
-	return err
 }
 
 // readTail returns at most tailSize bytes of file that end at endOffset.

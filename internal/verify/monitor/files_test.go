@@ -58,13 +58,13 @@ func readMessageLines(_ context.Context, input io.Reader, visit func(string, [sh
 func TestPendingEntryIsNotMatchedBeforeFilesAreRead(t *testing.T) {
 	logtest.Simulate(t, func(t *testing.T) {
 		f := newKeyFixture(t)
-		f.key.ExpectedFile = f.setUpFiles(t)
+		f.key.ExpectedFiles = []string{f.setUpFiles(t)}
 		f.key.GracePeriod = time.Since(time.UnixMilli(logtest.TimestampMS)) + time.Hour
 		config := Config{Keys: f.key, StateDirectory: t.TempDir()}
 		f.runUntil(t, config, func(report *Report) bool { return report.Key.PendingCount == 1 })
 		f.checkListed(t, "third", "first")
 
-		writeFile(t, f.key.ExpectedFile, "pay first")
+		writeFile(t, f.key.ExpectedFiles[0], "pay first")
 		report := runOnce(t, f.Cluster, config)
 		checkReport(t, report, nil, AlertUnverified)
 		f.checkListed(t)
@@ -93,7 +93,7 @@ func TestStricterRuleComparesEarlierEntries(t *testing.T) {
 			{"", "", nil, []AlertKind{AlertUnknownPayout}},
 			{"", payoutsFile, []string{"third", "second!", "first"}, []AlertKind{AlertUnknownPayout}},
 		} {
-			f.key.ExpectedIDsFile, f.key.ExpectedFile = step.idsFile, step.payoutsFile
+			f.key.ExpectedIDsFile, f.key.ExpectedFiles = step.idsFile, strings.Fields(step.payoutsFile)
 			checkReport(t, runOnce(t, f.Cluster, config), nil, step.expectedAlerts...)
 			f.checkListed(t, step.expectedEntries...)
 		}
@@ -103,7 +103,7 @@ func TestStricterRuleComparesEarlierEntries(t *testing.T) {
 func TestUnchangedFileIsReadAgainAfterError(t *testing.T) {
 	logtest.Simulate(t, func(t *testing.T) {
 		f := newKeyFixture(t)
-		f.key.ExpectedFile = f.setUpFiles(t)
+		f.key.ExpectedFiles = []string{f.setUpFiles(t)}
 		var hasFailed atomic.Bool
 		readExpected := f.key.ReadExpected
 		f.key.ReadExpected = func(ctx context.Context, input io.Reader, visit func(string, [sha256.Size]byte)) error {
@@ -162,11 +162,11 @@ func TestListedIDWaitsForItsRow(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			logtest.Simulate(t, func(t *testing.T) {
 				f := newKeyFixture(t)
-				f.key.ExpectedFile, f.key.ExpectedIDsFile, f.key.GracePeriod = f.setUpFiles(t), filepath.Join(t.TempDir(), "ids"), test.gracePeriod
+				f.key.ExpectedFiles, f.key.ExpectedIDsFile, f.key.GracePeriod = []string{f.setUpFiles(t)}, filepath.Join(t.TempDir(), "ids"), test.gracePeriod
 				writeFile(t, f.key.ExpectedIDsFile, "taken\nwithout-row\n")
 				follower := newTestMonitor(t, f.Cluster, Config{Keys: f.key}).follower
 				follower.reloadFiles(t.Context())
-				writeFile(t, f.key.ExpectedFile, test.rows)
+				writeFile(t, f.key.ExpectedFiles[0], test.rows)
 				follower.reloadFiles(t.Context())
 				loggedAt := time.UnixMilli(logtest.TimestampMS)
 				follower.matchNewEntries([]*KeyEntry{{KeyID: "key-1", RequestID: "taken", Time: loggedAt}, {KeyID: "key-1", RequestID: "without-row", Time: loggedAt}})
@@ -175,7 +175,7 @@ func TestListedIDWaitsForItsRow(t *testing.T) {
 					t.Errorf("hasPendingEntries is %t, expected that a single pass waits only for the grace period", isWaiting)
 				}
 
-				writeFile(t, f.key.ExpectedFile, "refund second,pay taken")
+				writeFile(t, f.key.ExpectedFiles[0], "refund second,pay taken")
 				for i := range follower.state.Pending {
 					follower.state.Pending[i].Deadline = loggedAt
 				}
@@ -190,20 +190,20 @@ func TestListedIDClearsNoPayoutThatItsRowHasContradicted(t *testing.T) {
 	logtest.Simulate(t, func(t *testing.T) {
 		for _, gracePeriod := range []time.Duration{0, time.Since(time.UnixMilli(logtest.TimestampMS)) + time.Hour} {
 			f := newKeyFixture(t)
-			f.key.ExpectedFile, f.key.ExpectedIDsFile, f.key.GracePeriod = f.setUpFiles(t), filepath.Join(t.TempDir(), "ids"), gracePeriod
+			f.key.ExpectedFiles, f.key.ExpectedIDsFile, f.key.GracePeriod = []string{f.setUpFiles(t)}, filepath.Join(t.TempDir(), "ids"), gracePeriod
 			f.key.ReadExpected = readMessageLines
 			writeFile(t, f.key.ExpectedIDsFile, "second\n")
-			writeFile(t, f.key.ExpectedFile, "pay first\nrefund second\npay third\n")
+			writeFile(t, f.key.ExpectedFiles[0], "pay first\nrefund second\npay third\n")
 			config := Config{Keys: f.key, StateDirectory: t.TempDir()}
 			f.runUntil(t, config, func(report *Report) bool { return report.Key.PendingCount+report.Key.UnknownCount == 1 })
 
-			writeFile(t, f.key.ExpectedFile, "")
+			writeFile(t, f.key.ExpectedFiles[0], "")
 			m := newTestMonitor(t, f.Cluster, config)
 			for i := range m.follower.state.Pending {
 				m.follower.state.Pending[i].Deadline = time.Time{}
 			}
 			checkReport(t, runPass(t, m), nil, AlertUnknownPayout)
-			writeFile(t, f.key.ExpectedFile, "pay second\n")
+			writeFile(t, f.key.ExpectedFiles[0], "pay second\n")
 			checkReport(t, runPass(t, m), nil)
 			m.Close()
 		}
@@ -215,7 +215,7 @@ func TestPayoutKnownByItsIDIsComparedWithALaterRow(t *testing.T) {
 		// The ID makes the new entry known, or clears its alert.
 		for firstIDs, firstAlerts := range map[string][]AlertKind{"first\nsecond\nthird\n": nil, "first\nthird\n": {AlertUnknownPayout}} {
 			f := newKeyFixture(t)
-			f.key.ExpectedFile, f.key.ExpectedIDsFile = f.setUpFiles(t), filepath.Join(t.TempDir(), "ids")
+			f.key.ExpectedFiles, f.key.ExpectedIDsFile = []string{f.setUpFiles(t)}, filepath.Join(t.TempDir(), "ids")
 			f.key.ReadExpected = readMessageLines
 			config := Config{Keys: f.key, StateDirectory: t.TempDir()}
 			for _, step := range []struct {
@@ -230,7 +230,7 @@ func TestPayoutKnownByItsIDIsComparedWithALaterRow(t *testing.T) {
 				{"second\n", "pay second\n", nil},
 			} {
 				writeFile(t, f.key.ExpectedIDsFile, step.ids)
-				writeFile(t, f.key.ExpectedFile, step.rows)
+				writeFile(t, f.key.ExpectedFiles[0], step.rows)
 				checkReport(t, runOnce(t, f.Cluster, config), nil, step.expectedAlerts...)
 			}
 			if count := strings.Count(strings.Join(f.listed, " "), "second!"); count != 1 {
@@ -243,7 +243,7 @@ func TestPayoutKnownByItsIDIsComparedWithALaterRow(t *testing.T) {
 func TestSinglePassReportsForkWithoutWaitingForTheGracePeriod(t *testing.T) {
 	logtest.Simulate(t, func(t *testing.T) {
 		f := newKeyFixture(t)
-		f.key.ExpectedFile, f.key.GracePeriod = f.setUpFiles(t), time.Since(time.UnixMilli(logtest.TimestampMS))+time.Hour
+		f.key.ExpectedFiles, f.key.GracePeriod = []string{f.setUpFiles(t)}, time.Since(time.UnixMilli(logtest.TimestampMS))+time.Hour
 		f.Serve(lastParty, f.NewLog().ExtendTo(100, "fork").PublishAs(lastParty, time.Now()))
 		m := newTestMonitor(t, f.Cluster, Config{Keys: f.key, LateAnswerTimeout: time.Minute})
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
@@ -302,7 +302,7 @@ func TestNamedPipeIsReadOnce(t *testing.T) {
 func TestBlockedReloadRaisesAlertAndDoesNotBlockExit(t *testing.T) {
 	logtest.Simulate(t, func(t *testing.T) {
 		f := newKeyFixture(t)
-		f.key.ExpectedFile, f.key.MaxLag = f.setUpFiles(t), time.Millisecond
+		f.key.ExpectedFiles, f.key.MaxLag = []string{f.setUpFiles(t)}, time.Millisecond
 		f.key.ReadExpected = func(context.Context, io.Reader, func(string, [sha256.Size]byte)) error {
 			<-t.Context().Done()
 			return t.Context().Err()
@@ -359,7 +359,11 @@ func TestSinglePassEndsOnlyReadWithoutProgress(t *testing.T) {
 			f, pipe := newKeyFixture(t), filepath.Join(t.TempDir(), "pipe")
 			f.setUpFiles(t)
 			f.key.MaxLag = time.Millisecond
-			*map[string]*string{"expected": &f.key.ExpectedFile, "expected-ids": &f.key.ExpectedIDsFile, "receipts": &f.key.ReceiptsFile}[option] = pipe
+			if option == "expected" {
+				f.key.ExpectedFiles = []string{pipe}
+			} else {
+				*map[string]*string{"expected-ids": &f.key.ExpectedIDsFile, "receipts": &f.key.ReceiptsFile}[option] = pipe
+			}
 			assert.RequireNoError(t, syscall.Mkfifo(pipe, 0o600))
 			writer := assert.RequireValue(os.OpenFile(pipe, os.O_RDWR, 0))
 			defer writer.Close()
@@ -389,7 +393,7 @@ func TestSinglePassEndsOnlyReadWithoutProgress(t *testing.T) {
 func TestHeadsAreFetchedWhileFilesAreRead(t *testing.T) {
 	logtest.Simulate(t, func(t *testing.T) {
 		f := newKeyFixture(t)
-		f.key.ExpectedFile = f.setUpFiles(t)
+		f.key.ExpectedFiles = []string{f.setUpFiles(t)}
 		view, readExpected := f.log.Publish(), f.key.ReadExpected
 		headsCtx, markHeadsRequested := context.WithTimeout(t.Context(), 30*time.Second)
 		defer markHeadsRequested()

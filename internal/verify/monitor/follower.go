@@ -35,12 +35,13 @@ type KeyConfig struct {
 	// IDs holds key IDs and namespaces. A key in one of those namespaces is followed only as a part of it.
 	IDs []string
 	// The files list the payouts that the merchant knows: as receipts, as one request
-	// ID a line, and as a payout file. Each is read again when it changes, and a pipe only once. If all are
+	// ID a line, and as payout files. Each is read again when it changes, and a pipe only once. If all are
 	// empty, no payout is reported as unknown. If one of the last two is set, a
-	// receipt alone makes no payout known. ExpectedFile requires ReceiptsFile.
-	ReceiptsFile, ExpectedIDsFile, ExpectedFile string
-	// ReadExpected calls visit with each valid payout of input, the content of ExpectedFile, even if it then fails.
-	// messageHash is the SHA-256 of the result of NormalizeMessage.
+	// receipt alone makes no payout known. ExpectedFiles requires ReceiptsFile.
+	ReceiptsFile, ExpectedIDsFile string
+	ExpectedFiles                 []string
+	// ReadExpected calls visit with each valid payout of input, the content of one of ExpectedFiles, even if it then fails.
+	// messageHash is the SHA-256 of the result of NormalizeMessage, or InvalidRowHash.
 	ReadExpected func(ctx context.Context, input io.Reader, visit func(requestID string, messageHash [sha256.Size]byte)) error
 	// NormalizeMessage, if set, converts a message to the form in which it is compared.
 	NormalizeMessage func(message []byte) []byte
@@ -115,6 +116,7 @@ func newKeyFollower(client *logclient.Client, config *KeyConfig, state savedKeys
 	f.historySlots, f.recentSlots = make(chan struct{}, maxHistoryWalks), make(chan struct{}, maxRecentWalks)
 	f.stallTimeout = max(minStallTimeout, config.getReadTimeout())
 	f.client.Store(client)
+	f.files.payoutFiles = make([]payoutFile, len(config.ExpectedFiles))
 	for _, id := range config.IDs {
 		if err := protocol.ValidateKeyName(id); err != nil {
 			return nil, err

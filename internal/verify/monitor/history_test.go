@@ -24,8 +24,8 @@ type historyFixture struct {
 func newHistoryFixture(t *testing.T) *historyFixture {
 	f, directory := &historyFixture{keyFixture: newKeyFixture(t)}, t.TempDir()
 	f.key.IDs, f.key.ReadExpected = []string{"key-2"}, readMessageLines
-	f.key.ExpectedFile, f.key.ExpectedIDsFile, f.key.ReceiptsFile = filepath.Join(directory, "rows"), filepath.Join(directory, "ids"), filepath.Join(directory, "receipts")
-	for _, path := range []string{f.key.ExpectedFile, f.key.ExpectedIDsFile, f.key.ReceiptsFile} {
+	f.key.ExpectedFiles, f.key.ExpectedIDsFile, f.key.ReceiptsFile = []string{filepath.Join(directory, "rows")}, filepath.Join(directory, "ids"), filepath.Join(directory, "receipts")
+	for _, path := range []string{f.key.ExpectedFiles[0], f.key.ExpectedIDsFile, f.key.ReceiptsFile} {
 		writeFile(t, path, "")
 	}
 	f.Serve(protocol.AllParties, f.log.Publish())
@@ -78,7 +78,7 @@ func TestVerdictOfGrowingFilesIsIndependentOfOrderAndRestarts(t *testing.T) {
 						events = append(events, func() { appendLine(t, f.key.ExpectedIDsFile, requestID) })
 					}
 					if rowVerb != "" {
-						events = append(events, func() { appendLine(t, f.key.ExpectedFile, rowVerb+" "+requestID) })
+						events = append(events, func() { appendLine(t, f.key.ExpectedFiles[0], rowVerb+" "+requestID) })
 					}
 					isKnown := rowVerb == "" && hasID || rowVerb == "pay" && hasReceipt
 					if !isKnown {
@@ -124,14 +124,14 @@ func TestWithdrawnLineMakesNoLaterPayoutKnown(t *testing.T) {
 				logtest.Simulate(t, func(t *testing.T) {
 					f := newHistoryFixture(t)
 					writeFile(t, f.key.ExpectedIDsFile, test.ids)
-					writeFile(t, f.key.ExpectedFile, test.rows)
+					writeFile(t, f.key.ExpectedFiles[0], test.rows)
 					report := runPass(t, f.monitor)
 					for event := range strings.SplitSeq(order, ",") {
 						if event == "log" {
 							appendLine(t, f.key.ReceiptsFile, f.logPayout("order-1"))
 						} else {
 							writeFile(t, f.key.ExpectedIDsFile, "")
-							writeFile(t, f.key.ExpectedFile, test.laterRows)
+							writeFile(t, f.key.ExpectedFiles[0], test.laterRows)
 						}
 						report = runPass(t, f.monitor)
 					}

@@ -169,7 +169,7 @@ func TestReceiptMustHaveTheExpectedMessage(t *testing.T) {
 		f := newKeyFixture(t)
 		view := f.log.Publish()
 		f.Serve(protocol.AllParties, view)
-		f.key.ReceiptsFile, f.key.ExpectedFile = filepath.Join(t.TempDir(), "receipts"), filepath.Join(t.TempDir(), "payouts")
+		f.key.ReceiptsFile, f.key.ExpectedFiles = filepath.Join(t.TempDir(), "receipts"), []string{filepath.Join(t.TempDir(), "payouts")}
 		f.key.ReadExpected = func(_ context.Context, input io.Reader, visit func(string, [sha256.Size]byte)) error {
 			text, err := io.ReadAll(input)
 			for message := range strings.SplitSeq(string(text), ",") {
@@ -182,11 +182,11 @@ func TestReceiptMustHaveTheExpectedMessage(t *testing.T) {
 			receipts = append(view.CreateReceipt(index).AppendJSON(receipts), '\n')
 		}
 		writeFile(t, f.key.ReceiptsFile, string(receipts))
-		writeFile(t, f.key.ExpectedFile, "pay first,refund second")
+		writeFile(t, f.key.ExpectedFiles[0], "pay first,refund second")
 		m := newTestMonitor(t, f.Cluster, Config{Keys: f.key})
 		checkReport(t, runPass(t, m), view, AlertUnknownPayout)
 		f.checkListed(t, "third!", "second!", "first")
-		writeFile(t, f.key.ExpectedFile, "pay first,pay second,pay third")
+		writeFile(t, f.key.ExpectedFiles[0], "pay first,pay second,pay third")
 		checkReport(t, runPass(t, m), view)
 	})
 }

@@ -31,9 +31,9 @@ const (
 
 func (c *KeyConfig) getMatchingRule() matchingRule {
 	switch {
-	case c.ExpectedFile != "" && c.ExpectedIDsFile == "":
+	case len(c.ExpectedFiles) > 0 && c.ExpectedIDsFile == "":
 		return ruleMessages
-	case c.ExpectedFile != "":
+	case len(c.ExpectedFiles) > 0:
 		return ruleMessagesOrIDs
 	case c.ExpectedIDsFile != "":
 		return ruleIDs

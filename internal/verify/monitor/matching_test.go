@@ -14,30 +14,30 @@ import (
 
 func TestOtherRuleClearsNoPayoutThatItsRowHasContradicted(t *testing.T) {
 	for name, changeRule := range map[string]func(*KeyConfig){
-		"no files": func(c *KeyConfig) { c.ExpectedFile, c.ExpectedIDsFile, c.ReceiptsFile = "", "", "" },
-		"receipts": func(c *KeyConfig) { c.ExpectedFile, c.ExpectedIDsFile = "", "" },
-		"IDs":      func(c *KeyConfig) { c.ExpectedFile = "" },
+		"no files": func(c *KeyConfig) { c.ExpectedFiles, c.ExpectedIDsFile, c.ReceiptsFile = nil, "", "" },
+		"receipts": func(c *KeyConfig) { c.ExpectedFiles, c.ExpectedIDsFile = nil, "" },
+		"IDs":      func(c *KeyConfig) { c.ExpectedFiles = nil },
 		"rows":     func(c *KeyConfig) { c.ExpectedIDsFile = "" },
 	} {
 		for _, gracePeriod := range []time.Duration{0, time.Since(time.UnixMilli(logtest.TimestampMS)) + time.Hour} {
 			t.Run(name, func(t *testing.T) {
 				logtest.Simulate(t, func(t *testing.T) {
 					f := newKeyFixture(t)
-					f.key.ExpectedFile, f.key.ExpectedIDsFile, f.key.GracePeriod = f.setUpFiles(t), filepath.Join(t.TempDir(), "ids"), gracePeriod
+					f.key.ExpectedFiles, f.key.ExpectedIDsFile, f.key.GracePeriod = []string{f.setUpFiles(t)}, filepath.Join(t.TempDir(), "ids"), gracePeriod
 					f.key.ReadExpected = readMessageLines
 					writeFile(t, f.key.ExpectedIDsFile, "first\nsecond\nthird\n")
-					writeFile(t, f.key.ExpectedFile, "pay first\nrefund second\npay third\n")
+					writeFile(t, f.key.ExpectedFiles[0], "pay first\nrefund second\npay third\n")
 					config := Config{Keys: f.key, StateDirectory: t.TempDir()}
 					f.runUntil(t, config, func(report *Report) bool { return report.Key.PendingCount+report.Key.UnknownCount == 1 })
 
-					writeFile(t, f.key.ExpectedFile, "pay first\npay third\n")
+					writeFile(t, f.key.ExpectedFiles[0], "pay first\npay third\n")
 					f.key.GracePeriod = 0
 					other := *f.key
 					changeRule(&other)
 					for _, config.Keys = range []*KeyConfig{&other, f.key} {
 						checkReport(t, runOnce(t, f.Cluster, config), nil, AlertUnknownPayout)
 					}
-					writeFile(t, f.key.ExpectedFile, "pay second\n")
+					writeFile(t, f.key.ExpectedFiles[0], "pay second\n")
 					checkReport(t, runOnce(t, f.Cluster, config), nil)
 				})
 			})
@@ -48,12 +48,12 @@ func TestOtherRuleClearsNoPayoutThatItsRowHasContradicted(t *testing.T) {
 func TestContradictionIsSavedBeforeItsAlert(t *testing.T) {
 	logtest.Simulate(t, func(t *testing.T) {
 		f := newKeyFixture(t)
-		f.key.ExpectedFile, f.key.ExpectedIDsFile = f.setUpFiles(t), filepath.Join(t.TempDir(), "ids")
+		f.key.ExpectedFiles, f.key.ExpectedIDsFile = []string{f.setUpFiles(t)}, filepath.Join(t.TempDir(), "ids")
 		f.key.ReadExpected = readMessageLines
 		writeFile(t, f.key.ExpectedIDsFile, "first\nsecond\nthird\n")
-		writeFile(t, f.key.ExpectedFile, "")
+		writeFile(t, f.key.ExpectedFiles[0], "")
 		config, crashDirectory := Config{Keys: f.key, StateDirectory: t.TempDir()}, t.TempDir()
-		addRow := sync.OnceFunc(func() { writeFile(t, f.key.ExpectedFile, "refund second\n") })
+		addRow := sync.OnceFunc(func() { writeFile(t, f.key.ExpectedFiles[0], "refund second\n") })
 		f.runUntil(t, config, func(report *Report) bool {
 			addRow()
 			if report.HasAlert(AlertUnknownPayout) {
@@ -61,7 +61,7 @@ func TestContradictionIsSavedBeforeItsAlert(t *testing.T) {
 			}
 			return report.HasAlert(AlertUnknownPayout)
 		})
-		writeFile(t, f.key.ExpectedFile, "")
+		writeFile(t, f.key.ExpectedFiles[0], "")
 		checkReport(t, runOnce(t, f.Cluster, Config{Keys: f.key, StateDirectory: crashDirectory}), nil, AlertUnknownPayout)
 	})
 }
@@ -69,7 +69,7 @@ func TestContradictionIsSavedBeforeItsAlert(t *testing.T) {
 func TestLaterRowOfAnUnknownPayoutIsSavedAtOnce(t *testing.T) {
 	logtest.Simulate(t, func(t *testing.T) {
 		f := newKeyFixture(t)
-		f.key.ExpectedFile = f.setUpFiles(t)
+		f.key.ExpectedFiles = []string{f.setUpFiles(t)}
 		follower := newTestMonitor(t, f.Cluster, Config{Keys: f.key}).follower
 		follower.addUnknown(follower.keys[0], "second", f.indexes[1], nil)
 		follower.reloadFiles(t.Context())
@@ -82,7 +82,7 @@ func TestLaterRowOfAnUnknownPayoutIsSavedAtOnce(t *testing.T) {
 func TestLateReceiptOfARemovedRowEndsTheContradiction(t *testing.T) {
 	logtest.Simulate(t, func(t *testing.T) {
 		f := newKeyFixture(t)
-		f.key.ExpectedFile = f.setUpFiles(t)
+		f.key.ExpectedFiles = []string{f.setUpFiles(t)}
 		receipts := string(assert.RequireValue(os.ReadFile(f.key.ReceiptsFile)))
 		writeFile(t, f.key.ReceiptsFile, "")
 		config := Config{Keys: f.key, StateDirectory: t.TempDir()}
@@ -90,7 +90,7 @@ func TestLateReceiptOfARemovedRowEndsTheContradiction(t *testing.T) {
 		f.checkListed(t, "third!", "second!", "first!")
 
 		writeFile(t, f.key.ReceiptsFile, receipts)
-		f.key.ExpectedFile, f.key.ExpectedIDsFile = "", filepath.Join(t.TempDir(), "ids")
+		f.key.ExpectedFiles, f.key.ExpectedIDsFile = nil, filepath.Join(t.TempDir(), "ids")
 		writeFile(t, f.key.ExpectedIDsFile, "first\nsecond\nthird\n")
 		if report := runOnce(t, f.Cluster, config); report.Key.UnknownCount != 1 || !strings.Contains(report.Alerts[0].Detail, `["second"]`) {
 			t.Errorf("got alerts %+v, expected one for only the payout whose row had another message", report.Alerts)

@@ -56,7 +56,7 @@ func (f *keyFollower) loadOutcomes(directory *stateDirectory) error {
 
 // retainOutcomes replaces files.retainedOutcomes. It requires the mutex.
 func (f *keyFollower) retainOutcomes() {
-	if f.config.ExpectedFile == "" && len(f.files.retainedOutcomes) == 0 {
+	if len(f.config.ExpectedFiles) == 0 && len(f.files.retainedOutcomes) == 0 {
 		return
 	}
 	requestIDs, retained := f.listTrackedIDs(), map[string]messageHash{}

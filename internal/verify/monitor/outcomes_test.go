@@ -16,10 +16,10 @@ func TestLateRowIsComparedWithAReceiptThatHasLeftItsFile(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			logtest.Simulate(t, func(t *testing.T) {
 				f := newKeyFixture(t)
-				f.key.ExpectedFile, f.key.ExpectedIDsFile = f.setUpFiles(t), filepath.Join(t.TempDir(), "ids")
+				f.key.ExpectedFiles, f.key.ExpectedIDsFile = []string{f.setUpFiles(t)}, filepath.Join(t.TempDir(), "ids")
 				f.key.ReadExpected = readMessageLines
 				writeFile(t, f.key.ExpectedIDsFile, "first\nsecond\nthird\n")
-				writeFile(t, f.key.ExpectedFile, "")
+				writeFile(t, f.key.ExpectedFiles[0], "")
 				config := Config{Keys: f.key, StateDirectory: t.TempDir()}
 				poll := func() *Report { return runOnce(t, f.Cluster, config) }
 				switch name {
@@ -36,11 +36,11 @@ func TestLateRowIsComparedWithAReceiptThatHasLeftItsFile(t *testing.T) {
 				}
 				writeFile(t, f.key.ReceiptsFile, "")
 				checkReport(t, poll(), nil)
-				writeFile(t, f.key.ExpectedFile, "pay first\nrefund second\n")
+				writeFile(t, f.key.ExpectedFiles[0], "pay first\nrefund second\n")
 				if report := poll(); report.Key.UnknownCount != 1 || !strings.Contains(report.Alerts[0].Detail, `["second"]`) {
 					t.Fatalf("got alerts %+v, expected one for only the payout whose row has another message", report.Alerts)
 				}
-				writeFile(t, f.key.ExpectedFile, "pay second\npay third\n")
+				writeFile(t, f.key.ExpectedFiles[0], "pay second\npay third\n")
 				checkReport(t, poll(), nil)
 			})
 		})
@@ -50,7 +50,7 @@ func TestLateRowIsComparedWithAReceiptThatHasLeftItsFile(t *testing.T) {
 func TestDamagedOutcomesStopTheMonitor(t *testing.T) {
 	logtest.Simulate(t, func(t *testing.T) {
 		f := newKeyFixture(t)
-		f.key.ExpectedFile = f.setUpFiles(t)
+		f.key.ExpectedFiles = []string{f.setUpFiles(t)}
 		config := Config{Keys: f.key, StateDirectory: t.TempDir(), Client: f.NewClient(testOptions)}
 		checkReport(t, runOnce(t, f.Cluster, config), nil, AlertUnknownPayout)
 		path := filepath.Join(config.StateDirectory, outcomesFileName)

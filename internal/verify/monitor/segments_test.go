@@ -15,7 +15,7 @@ import (
 // createSegments returns the configuration of a monitor that has read laterCount payouts after those of the fixture. It has only their IDs.
 func createSegments(t *testing.T, laterCount int) (*keyFixture, Config) {
 	f := newKeyFixture(t)
-	f.key.ExpectedFile, f.key.ExpectedIDsFile = f.setUpFiles(t), filepath.Join(t.TempDir(), "ids")
+	f.key.ExpectedFiles, f.key.ExpectedIDsFile = []string{f.setUpFiles(t)}, filepath.Join(t.TempDir(), "ids")
 	f.key.ReadExpected = readMessageLines
 	requestIDs := []string{"first", "second", "third"}
 	for number := range laterCount {
@@ -24,7 +24,7 @@ func createSegments(t *testing.T, laterCount int) (*keyFixture, Config) {
 	}
 	f.Serve(protocol.AllParties, f.log.Publish())
 	writeFile(t, f.key.ExpectedIDsFile, strings.Join(requestIDs, "\n")+"\n")
-	writeFile(t, f.key.ExpectedFile, "")
+	writeFile(t, f.key.ExpectedFiles[0], "")
 	config := Config{Keys: f.key, StateDirectory: t.TempDir(), Client: f.NewClient(testOptions)}
 	checkReport(t, runOnce(t, f.Cluster, config), nil)
 	return f, config
@@ -47,7 +47,7 @@ func TestRowIsComparedAfterAnyNumberOfLaterPayouts(t *testing.T) {
 		}
 
 		// The payout later-50000 has never had a receipt.
-		writeFile(t, f.key.ExpectedFile, "pay first\nrefund second\npay later-50000\npay unsent\n")
+		writeFile(t, f.key.ExpectedFiles[0], "pay first\nrefund second\npay later-50000\npay unsent\n")
 		m.follower.reloadFiles(t.Context())
 		crashed := config
 		crashed.StateDirectory = t.TempDir()
@@ -62,7 +62,7 @@ func TestRowIsComparedAfterAnyNumberOfLaterPayouts(t *testing.T) {
 			t.Errorf("the directory has %d segments, expected %d", count, segmentCount)
 		}
 
-		writeFile(t, f.key.ExpectedFile, "pay second\nrefund third\n")
+		writeFile(t, f.key.ExpectedFiles[0], "pay second\nrefund third\n")
 		if report := runOnce(t, f.Cluster, config); report.Key.UnknownCount != 2 || !strings.Contains(report.Alerts[0].Detail, `["later-50000" "third"]`) {
 			t.Fatalf("got alerts %+v, expected one for later-50000 and third", report.Alerts)
 		}
@@ -75,7 +75,7 @@ func TestDamagedOrMissingSegmentStopsTheMonitor(t *testing.T) {
 		f, config := createSegments(t, maxUncomparedPayouts)
 		m, path := newTestMonitor(t, f.Cluster, config), listSegmentFiles(config.StateDirectory)[0]
 		writeFile(t, path, strings.Replace(string(assert.RequireValue(os.ReadFile(path))), "second", "secone", 1))
-		writeFile(t, f.key.ExpectedFile, "pay second\n")
+		writeFile(t, f.key.ExpectedFiles[0], "pay second\n")
 		for range 2 {
 			checkReport(t, runPass(t, m), nil, AlertUnverified)
 		}

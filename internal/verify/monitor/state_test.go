@@ -25,7 +25,7 @@ import (
 // createState saves an accepted checkpoint, an unconfirmed checkpoint and an unknown payout.
 func createState(t *testing.T) (*keyFixture, Config) {
 	f := newKeyFixture(t)
-	f.key.ExpectedFile = f.setUpFiles(t)
+	f.key.ExpectedFiles = []string{f.setUpFiles(t)}
 	view := f.log.Publish()
 	note := f.SignCheckpoint(1<<40, view.Root, lastParty, time.Now())
 	f.Serve(lastParty, logtest.RewriteBodies(view, "/checkpoint", func([]byte) []byte { return note }))
@@ -112,7 +112,7 @@ func TestReleasedStateLoadsWhole(t *testing.T) {
 
 func TestReleasedStateIsComparedWithAddedPayoutFile(t *testing.T) {
 	config := loadReleasedConfig(t)
-	config.Keys.ExpectedFile = config.Keys.ReceiptsFile
+	config.Keys.ExpectedFiles = []string{config.Keys.ReceiptsFile}
 	config.Keys.ReadExpected = func(_ context.Context, input io.Reader, visit func(string, [sha256.Size]byte)) error {
 		for line := range bytes.Lines(assert.RequireValue(io.ReadAll(input))) {
 			var signed receipt.Receipt
@@ -136,10 +136,10 @@ func TestReleasedStateIsComparedWithAddedPayoutFile(t *testing.T) {
 
 func TestReleasedFixtureSearchesItsChainForListedPayoutWithoutReceipt(t *testing.T) {
 	config := loadReleasedConfig(t)
-	config.Keys.ReceiptsFile, config.Keys.ExpectedFile = filepath.Join(t.TempDir(), "receipts"), filepath.Join(t.TempDir(), "payouts")
+	config.Keys.ReceiptsFile, config.Keys.ExpectedFiles = filepath.Join(t.TempDir(), "receipts"), []string{filepath.Join(t.TempDir(), "payouts")}
 	config.Keys.ReadExpected = readMessageLines
 	writeFile(t, config.Keys.ReceiptsFile, "")
-	writeFile(t, config.Keys.ExpectedFile, "refund pay-2\n")
+	writeFile(t, config.Keys.ExpectedFiles[0], "refund pay-2\n")
 	m := assert.RequireValue(New(config))
 	defer m.Close()
 	m.follower.reloadFiles(t.Context())
@@ -154,9 +154,9 @@ func TestReleasedFixtureSearchesItsChainForListedPayoutWithoutReceipt(t *testing
 func TestReleasedStateReportsListedPayoutWithoutReceipt(t *testing.T) {
 	logtest.Simulate(t, func(t *testing.T) {
 		f := newKeyFixture(t)
-		f.key.ExpectedFile = f.setUpFiles(t)
+		f.key.ExpectedFiles = []string{f.setUpFiles(t)}
 		view, config := f.log.Publish(), Config{Keys: f.key, StateDirectory: t.TempDir()}
-		writeFile(t, f.key.ExpectedFile, "refund second,pay third,pay unsent")
+		writeFile(t, f.key.ExpectedFiles[0], "refund second,pay third,pay unsent")
 		writeFile(t, f.key.ReceiptsFile, string(view.CreateReceipt(f.indexes[2]).AppendJSON(nil)))
 		runOnce(t, f.Cluster, Config{StateDirectory: config.StateDirectory})
 		released := savedKeys{Version: 1, IsMatched: true, Keys: map[string]*keyState{
@@ -183,7 +183,7 @@ func TestReleasedStateReportsListedPayoutWithoutReceipt(t *testing.T) {
 func TestReleasedStateIsComparedWithRowsAddedLater(t *testing.T) {
 	logtest.Simulate(t, func(t *testing.T) {
 		f := newKeyFixture(t)
-		f.key.ExpectedFile = f.setUpFiles(t)
+		f.key.ExpectedFiles = []string{f.setUpFiles(t)}
 		view, config := f.log.Publish(), Config{Keys: f.key, StateDirectory: t.TempDir()}
 		receipts := strings.SplitAfter(string(assert.RequireValue(os.ReadFile(f.key.ReceiptsFile))), "\n")
 		runOnce(t, f.Cluster, Config{StateDirectory: config.StateDirectory})
@@ -203,7 +203,7 @@ func TestReleasedStateIsComparedWithRowsAddedLater(t *testing.T) {
 			{"refund second\nrefund third\n", receipts[1], 2},
 			{"pay second\npay third\n", receipts[1] + receipts[2], 0},
 		} {
-			writeFile(t, f.key.ExpectedFile, step.rows)
+			writeFile(t, f.key.ExpectedFiles[0], step.rows)
 			writeFile(t, f.key.ReceiptsFile, step.receipts)
 			if report := runOnce(t, f.Cluster, config); report.Key.UnknownCount != step.expectedUnknownCount || report.HasAlert(AlertUnverified) {
 				t.Fatalf("rows %q: got alerts %+v, expected %d unknown payouts", step.rows, report.Alerts, step.expectedUnknownCount)
@@ -218,7 +218,7 @@ func TestRecheckReadsTheWholeChain(t *testing.T) {
 		const otherCount = 200_000
 		f := newKeyFixture(t)
 		f.addPages(1)
-		f.key.ExpectedFile = f.setUpFiles(t)
+		f.key.ExpectedFiles = []string{f.setUpFiles(t)}
 		view, headIndex := f.log.Publish(), f.log.Keys["key-1"].HeadIndex
 		f.Serve(protocol.AllParties, view)
 		m := newTestMonitor(t, f.Cluster, Config{Keys: f.key})

@@ -35,7 +35,7 @@ type Options struct {
 	// ReceiptPaths are files or pipes, each of which is read once.
 	ReceiptPaths []string
 	// FindExpected is optional. It returns the message that was intended for the
-	// request ID, or nil.
+	// request ID, or nil. An *InvalidRowError makes that ID's entry a difference.
 	FindExpected func(requestID string) ([]byte, error)
 	// NormalizeMessage is optional. It gives a logged message the form of FindExpected's results.
 	NormalizeMessage func(message []byte) []byte
@@ -44,6 +44,11 @@ type Options struct {
 	// MinSize is a size that the log is known to have. No cached checkpoint ends the range below it.
 	MinSize uint64
 }
+
+// InvalidRowError means that the only expected row with a request ID has no message.
+type InvalidRowError struct{ Cause error }
+
+func (e *InvalidRowError) Error() string { return e.Cause.Error() }
 
 const maxOpenLookups = 16
 
@@ -228,6 +233,9 @@ func (c *comparison) compareMessage(r *receipt.Receipt, entry *receipt.RequestEn
 		return nil
 	}
 	expected, err := c.findExpected(r.RequestID)
+	if _, isInvalidRow := errors.AsType[*InvalidRowError](err); isInvalidRow {
+		return nil // checkIntended reports it.
+	}
 	logged := r.BuildRecord()
 	if err != nil || expected == nil || bytes.Equal(expected, logged) {
 		return err
@@ -252,12 +260,18 @@ func (c *comparison) reportDifferentPayout(difference *Difference) error {
 	return c.report.writeDifference(difference)
 }
 
-// checkIntended reports an entry whose ID was not intended.
+// checkIntended reports an entry whose ID was not intended, or has only an invalid row.
 func (c *comparison) checkIntended(index uint64, entry *receipt.RequestEntry) (isIntended bool, err error) {
 	if c.findExpected == nil {
 		return false, nil
 	}
 	expected, err := c.findExpected(string(entry.RequestID))
+	if invalidRow, isInvalidRow := errors.AsType[*InvalidRowError](err); isInvalidRow {
+		c.summary.InvalidRowCount++
+		difference := describeEntry(kindInvalidRow, index, entry)
+		difference.Detail = invalidRow.Error()
+		return false, c.report.writeDifference(difference)
+	}
 	if err != nil || expected != nil {
 		return expected != nil, err
 	}

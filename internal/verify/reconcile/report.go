@@ -20,6 +20,7 @@ const (
 	// The remaining kinds need the intended payouts.
 	kindUnexpected = "unexpected_payout"
 	kindDifferent  = "different_payout"
+	kindInvalidRow = "payout_with_invalid_row"
 	// kindUncomparedVoid is a void entry with an intended ID and without a receipt.
 	kindUncomparedVoid = "uncompared_void_payout"
 
@@ -63,6 +64,7 @@ type Summary struct {
 	HasExpected     bool   `json:"has_expected"`
 	UnexpectedCount uint64 `json:"unexpected_payouts"`
 	DifferentCount  uint64 `json:"different_payouts"`
+	InvalidRowCount uint64 `json:"payouts_with_invalid_row"`
 	VoidCount       uint64 `json:"void_payouts"`
 	// ExcludedCount counts the receipts of keys and submitters that were not selected.
 	ExcludedCount uint64  `json:"excluded_receipts"`
@@ -71,7 +73,7 @@ type Summary struct {
 
 // CountDifferences returns 0 if the receipts match the log.
 func (s *Summary) CountDifferences() uint64 {
-	return s.MissingCount + s.OutsideCount + s.InvalidCount + s.UnexpectedCount + s.DifferentCount + s.VoidCount
+	return s.MissingCount + s.OutsideCount + s.InvalidCount + s.UnexpectedCount + s.DifferentCount + s.InvalidRowCount + s.VoidCount
 }
 
 // Report writes each difference as it is found, and then the summary.
@@ -155,7 +157,7 @@ type tableReport struct {
 
 func (r *tableReport) writeDifference(d *Difference) (err error) {
 	// A thief's payout would seem to be the user's own if it were listed without the difference that identifies it.
-	if (d.Kind == kindVoid || d.Kind == kindMissing) && max(r.countByKind[kindUnexpected], r.countByKind[kindDifferent]) > maxTableDifferences {
+	if (d.Kind == kindVoid || d.Kind == kindMissing) && max(r.countByKind[kindUnexpected], r.countByKind[kindDifferent], r.countByKind[kindInvalidRow]) > maxTableDifferences {
 		r.countByKind[d.Kind] = max(r.countByKind[d.Kind], maxTableDifferences)
 	}
 	r.countByKind[d.Kind]++
@@ -186,10 +188,14 @@ func (r *tableReport) writeSummary(s *Summary) error {
 	fmt.Fprintf(&text, "Entries without a receipt\t%d\n", s.MissingCount)
 	fmt.Fprintf(&text, "Receipts outside the range\t%d\nInvalid receipts\t%d\n", s.OutsideCount, s.InvalidCount)
 	fmt.Fprintf(&text, "Repeated receipts, counted once\t%d\nReceipts of other keys or submitters\t%d\n", s.RepeatedCount, s.ExcludedCount)
-	fmt.Fprintf(&text, "Void payouts\t%d\n", s.VoidCount)
 	if s.HasExpected {
 		fmt.Fprintf(&text, "Unexpected payouts\t%d\nPayouts with another message\t%d\n", s.UnexpectedCount, s.DifferentCount)
-	} else {
+		if s.InvalidRowCount > 0 {
+			fmt.Fprintf(&text, "Payouts with an invalid row\t%d\n", s.InvalidRowCount)
+		}
+	}
+	fmt.Fprintf(&text, "Void payouts\t%d\n", s.VoidCount)
+	if !s.HasExpected {
 		text.WriteString("\nA receipt exists for every logged payout, a thief's too. Pass --expected to compare the log with the payouts that you intended.\n")
 	}
 	if !s.IsFinal {

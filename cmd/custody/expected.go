@@ -1,0 +1,106 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/purlane/custody/internal/payoutfile"
+	"github.com/purlane/custody/internal/verify/monitor"
+	"github.com/purlane/custody/internal/verify/reconcile"
+)
+
+// The files of --expected are a user's own records, so they can have rows that a gateway has refused.
+// Such a row matters only if its request ID is logged.
+
+// expectedFile is one file of --expected.
+type expectedFile struct {
+	*payoutfile.File
+	// invalidRows has, by request ID, the problem of a row that has no message.
+	invalidRows map[string]error
+}
+
+func openExpectedFile(ctx context.Context, path string, options payoutfile.ReadOptions) (file expectedFile, err error) {
+	file.invalidRows = map[string]error{}
+	options.IsExpected = true
+	options.SkipInvalidRow = func(requestID string, problem *payoutfile.RowError) {
+		file.invalidRows[requestID] = fmt.Errorf("%s: %w", path, problem)
+	}
+	file.File, err = payoutfile.OpenFile(ctx, path, options)
+	return file, err
+}
+
+// expectedFiles holds the payouts that the platform intended.
+type expectedFiles []expectedFile
+
+func openExpectedFiles(ctx context.Context, paths []string, options payoutfile.ReadOptions) (files expectedFiles, err error) {
+	for _, path := range paths {
+		file, err := openExpectedFile(ctx, path, options)
+		if err != nil {
+			files.closeFiles()
+			return nil, err
+		}
+		if len(file.invalidRows) > 0 {
+			fmt.Fprintf(os.Stderr, "%s has invalid rows for %d request IDs. Each is a difference only if its ID is logged.\n", path, len(file.invalidRows))
+		}
+		files = append(files, file)
+	}
+	return files, nil
+}
+
+func (f expectedFiles) closeFiles() {
+	for _, file := range f {
+		file.Close()
+	}
+}
+
+// findMessage prefers a valid row to an invalid one, which it may correct.
+func (f expectedFiles) findMessage(requestID string) (message []byte, err error) {
+	var problem error
+	for _, file := range f {
+		request, err := file.FindRow(requestID)
+		switch {
+		case err != nil:
+			return nil, err
+		case request == nil && problem == nil:
+			problem = file.invalidRows[requestID]
+		case request == nil:
+		case message != nil && !bytes.Equal(message, request.Message):
+			return nil, fmt.Errorf("two files of --expected have different payouts with request_id %q", requestID)
+		default:
+			message = request.Message
+		}
+	}
+	if message == nil && problem != nil {
+		return nil, &reconcile.InvalidRowError{Cause: problem}
+	}
+	return message, nil
+}
+
+// newExpectedReader returns a monitor.KeyConfig.ReadExpected. It prints the problem of each invalid row once.
+func newExpectedReader(options payoutfile.ReadOptions) func(context.Context, io.Reader, func(string, [sha256.Size]byte)) error {
+	const maxWarnings = 100
+	options.IsExpected = true
+	warnedIDs := map[string]bool{}
+	return func(ctx context.Context, input io.Reader, visit func(requestID string, messageHash [sha256.Size]byte)) error {
+		problems := map[string]error{}
+		options.SkipInvalidRow = func(requestID string, problem *payoutfile.RowError) { problems[requestID] = problem }
+		if err := payoutfile.VisitMessageHashes(ctx, input, options, func(requestID string, messageHash [sha256.Size]byte) {
+			delete(problems, requestID)
+			visit(requestID, messageHash)
+		}); err != nil {
+			return err
+		}
+		for requestID, problem := range problems {
+			visit(requestID, monitor.InvalidRowHash)
+			if !warnedIDs[requestID] && len(warnedIDs) < maxWarnings {
+				warnedIDs[requestID] = true
+				fmt.Fprintf(os.Stderr, "An expected row is invalid, so a payout with request_id %q is unknown unless it has a valid row too: %v\n", requestID, problem)
+			}
+		}
+		return nil
+	}
+}
