@@ -10,8 +10,9 @@ import (
 )
 
 type statusCommand struct {
-	Genesis string `required:"" type:"path" placeholder:"FILE" help:"The cluster's genesis file."`
-	JSON    bool   `help:"Print the parties' reports as JSON."`
+	Genesis         string `required:"" type:"path" placeholder:"FILE" help:"The cluster's genesis file."`
+	JSON            bool   `help:"Print the parties' reports as JSON."`
+	AcknowledgeLoss string `placeholder:"HEIGHT/COUNT" help:"Permit planned work without the data that the output reports as lost. The output gives the value."`
 }
 
 func (*statusCommand) Help() string {
@@ -25,7 +26,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		return err
 	}
 	cluster := clusterstatus.FetchCluster(ctx, membership)
-	output := []byte(cluster.FormatText(time.Now()))
+	output := []byte(cluster.FormatText(time.Now(), c.AcknowledgeLoss))
 	if c.JSON {
 		output = config.MarshalJSON(cluster)
 	}

@@ -45,7 +45,7 @@ func TestTableSurvivesLyingParties(t *testing.T) {
 		membership.GetParty(id).PublicURL = server.URL
 	}
 
-	text := FetchCluster(t.Context(), membership).FormatText(time.Now())
+	text := FetchCluster(t.Context(), membership).FormatText(time.Now(), "")
 	for _, expected := range []string{
 		`(?m)^party-2 +ready +active +100 +0 .* 3 +0$`,
 		`(?m)^party-3 +not voting `,
@@ -74,16 +74,16 @@ func TestPlannedWorkWaitsForOldMessages(t *testing.T) {
 	for i := range cluster {
 		cluster[i].Party, cluster[i].Report = protocol.PartyID(i+1), &status.Report{Ready: true, Recovery: "rejoined", Complete: true}
 	}
-	if text := cluster.FormatText(time.Now()); !strings.Contains(text, "\nPlanned work may start.\n") {
+	if text := cluster.FormatText(time.Now(), ""); !strings.Contains(text, "\nPlanned work may start.\n") {
 		t.Errorf("the output for seven complete parties is:\n%s", text)
 	}
 	cluster[2].Report.Problems = status.Diagnosis{{Party: 3, Cause: status.CauseNoSigner}}
-	if text := cluster.FormatText(time.Now()); !strings.Contains(text, "\nPlanned work must wait for party-3.\n") {
+	if text := cluster.FormatText(time.Now(), ""); !strings.Contains(text, "\nPlanned work must wait for party-3.\n") {
 		t.Errorf("the output for a party without a signer is:\n%s", text)
 	}
 	cluster[2].Report.Problems = nil
 	cluster[2].Report.Complete, cluster[4].Report = false, nil
-	if text := cluster.FormatText(time.Now()); !strings.Contains(text, "\nPlanned work must wait for party-3, party-5.\n") {
+	if text := cluster.FormatText(time.Now(), ""); !strings.Contains(text, "\nPlanned work must wait for party-3, party-5.\n") {
 		t.Errorf("the output for an incomplete and an unreachable party is:\n%s", text)
 	}
 }
@@ -95,7 +95,7 @@ func TestPlannedWorkWaitsForRefresh(t *testing.T) {
 			cluster[i].Party = protocol.PartyID(i + 1)
 			cluster[i].Report = &status.Report{Ready: true, Recovery: "rejoined", Complete: true, PendingEpoch: uint32(epoch)}
 		}
-		if text := cluster.FormatText(time.Now()); !strings.Contains(text, expected) {
+		if text := cluster.FormatText(time.Now(), ""); !strings.Contains(text, expected) {
 			t.Errorf("the output for the pending epoch %d lacks %q:\n%s", epoch, expected, text)
 		}
 	}
@@ -110,7 +110,7 @@ func TestRestartsDoNotWaitForJoiners(t *testing.T) {
 	requireLines := func(expected ...string) {
 		t.Helper()
 		for _, line := range expected {
-			if text := cluster.FormatText(time.Now()); !regexp.MustCompile(`(?m)^ *` + line).MatchString(text) {
+			if text := cluster.FormatText(time.Now(), ""); !regexp.MustCompile(`(?m)^ *` + line).MatchString(text) {
 				t.Fatalf("the output lacks %q:\n%s", line, text)
 			}
 		}
@@ -127,4 +127,43 @@ func TestRestartsDoNotWaitForJoiners(t *testing.T) {
 		party.Report.Problems = status.Diagnosis{{Party: 3, Cause: status.CauseJoining}}
 	}
 	requireLines(`Planned work must wait for party-1, party-2, party-3\.$`, "party-3 +joining ", "party-3 lacks the index", "6 of 7")
+}
+
+func newRejoinedCluster(storage status.Storage) *Cluster {
+	cluster := new(Cluster)
+	for i := range cluster {
+		cluster[i].Party, cluster[i].Report = protocol.PartyID(i+1), &status.Report{Ready: true, Recovery: status.RecoveryRejoined, Storage: storage}
+	}
+	return cluster
+}
+
+func TestIncompletenessDoesNotBlockRestarts(t *testing.T) {
+	for _, storage := range []status.Storage{{Archive: status.ArchiveUnconfigured}, {Archive: status.ArchiveVerifying}, {CorruptRangeCount: 1}} {
+		if text := newRejoinedCluster(storage).FormatText(time.Now(), ""); !strings.Contains(text, "party-7, except for restarts and upgrades.\n") {
+			t.Errorf("the output for the store %+v is:\n%s", storage, text)
+		}
+	}
+}
+
+func TestOnlyLossAtAllPartiesCanBeAcknowledged(t *testing.T) {
+	const hint, permission = "--acknowledge-loss 65535/0.", "Planned work may start."
+	for name, test := range map[string]struct {
+		edit                 func(last *status.Report)
+		acknowledgedLoss     string
+		hasHint, isPermitted bool
+	}{
+		"no acknowledgement":       {func(*status.Report) {}, "", true, false},
+		"acknowledged":             {func(*status.Report) {}, "65535/0", false, true},
+		"another loss":             {func(*status.Report) {}, "131071/0", true, false},
+		"a party has the blocks":   {func(last *status.Report) { last.Complete, last.Storage.Gap = true, status.Gap{} }, "65535/0", false, false},
+		"a party lacks more":       {func(last *status.Report) { last.Storage.Gap.Height++ }, "65535/0", false, false},
+		"a party is verifying":     {func(last *status.Report) { last.Storage.Gap = status.Gap{} }, "65535/0", false, false},
+		"a party has not rejoined": {func(last *status.Report) { last.Recovery = "abstaining" }, "65535/0", false, false},
+	} {
+		cluster := newRejoinedCluster(status.Storage{Gap: status.Gap{Height: 65535}})
+		test.edit(cluster[protocol.PartyCount-1].Report)
+		if text := cluster.FormatText(time.Now(), test.acknowledgedLoss); strings.Contains(text, hint) != test.hasHint || strings.Contains(text, permission) != test.isPermitted {
+			t.Errorf("%s: expected hasHint %t and isPermitted %t in:\n%s", name, test.hasHint, test.isPermitted, text)
+		}
+	}
 }

@@ -32,7 +32,8 @@ var suspicions = []struct {
 
 // FormatText returns a table of the parties, followed by their errors, their
 // suspicions of each other, their unfinished ceremonies and the diagnosis.
-func (c *Cluster) FormatText(now time.Time) string {
+// acknowledgedLoss is the value of --acknowledge-loss, or empty.
+func (c *Cluster) FormatText(now time.Time, acknowledgedLoss string) string {
 	var text bytes.Buffer
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "PARTY\tSTATE\tRECOVERY\tHEIGHT\tLAG\tBLOCK AGE\tENTRIES\tKEYS\tSIGNERS\tVERSION\tEPOCH\tSUPPORTED RULES")
@@ -60,6 +61,7 @@ func (c *Cluster) FormatText(now time.Time) string {
 	writeSection(fmt.Sprintf("Suspicion (%d reporters include an honest party)", protocol.WeakQuorum), c.describeSuspicions())
 	writeSection("Unfinished ceremonies", c.DescribeCeremonies())
 	writeSection("Stores", c.describeStores())
+	writeSection("Lost data", c.describeLoss(acknowledgedLoss))
 	var problems []string
 	for _, problem := range diagnosis {
 		problems = append(problems, problem.String())
@@ -69,41 +71,9 @@ func (c *Cluster) FormatText(now time.Time) string {
 	if diagnosis.CanSign() {
 		verdict = "The cluster can sign."
 	}
-	fmt.Fprintf(&text, "\n%s\n%s\n", c.describeRules(), c.describePlannedWork())
+	fmt.Fprintf(&text, "\n%s\n%s\n", c.describeRules(), c.describePlannedWork(acknowledgedLoss))
 	fmt.Fprintf(&text, "%d of %d parties are ready; signing needs %d. %s\n", diagnosis.CountHealthy(), protocol.PartyCount, protocol.Quorum, verdict)
 	return text.String()
-}
-
-// describePlannedWork says whether a party may be restarted, and whether its store may be deleted. A restart
-// need not wait for the parties that only lack old data, which can take days. A third joiner has a problem.
-func (c *Cluster) describePlannedWork() string {
-	var incomplete protocol.PartySet
-	allowsRestart, isRefreshing := true, false
-	for _, party := range c {
-		report := party.Report
-		hasProblem := report == nil || report.Problems.FindProblem(party.Party).Cause != ""
-		if hasProblem || !report.Complete {
-			incomplete = incomplete.With(party.Party)
-		}
-		allowsRestart = allowsRestart && !hasProblem && (report.Complete || isOnlyFetching(report))
-		// The switch can come at any moment, and takes out the parties whose replica secrets change.
-		isRefreshing = isRefreshing || report != nil && report.PendingEpoch > 0
-	}
-	switch {
-	case incomplete != 0 && allowsRestart && !isRefreshing:
-		return fmt.Sprintf("Planned work must wait for %s, except for restarts and upgrades.", incomplete)
-	case incomplete != 0:
-		return fmt.Sprintf("Planned work must wait for %s.", incomplete)
-	case isRefreshing:
-		return "Planned work must wait for the end of the refresh."
-	}
-	return "Planned work may start."
-}
-
-// isOnlyFetching reports whether a party has rejoined, and fetches old data in the background.
-func isOnlyFetching(report *status.Report) bool {
-	isFetching := report.Storage.IsJoiner || report.Storage.MissingBlockCount > 0
-	return isFetching && report.Ready && report.Recovery == status.RecoveryRejoined && report.Storage.CorruptRangeCount == 0
 }
 
 // getHeight returns the third-highest reported height, which two Byzantine parties cannot
@@ -183,9 +153,9 @@ func (c *Cluster) describeSuspicions() []string {
 }
 
 var archiveProblems = map[status.ArchiveState]string{
-	status.ArchiveVerifying:    "its archive is being listed or repaired",
+	status.ArchiveVerifying:    "its archive is being verified or repaired",
 	status.ArchiveFailing:      "its archive is failing; the replica's log has the cause",
-	status.ArchiveUnconfigured: "it has deleted archived data, but its configuration has no [archive] table",
+	status.ArchiveUnconfigured: "it has moved old data off its disk, but its configuration has no [archive] table",
 }
 
 func (c *Cluster) describeStores() (lines []string) {
@@ -199,10 +169,10 @@ func (c *Cluster) describeStores() (lines []string) {
 		if storage := party.Report.Storage; storage.IsJoiner {
 			lines = append(lines, fmt.Sprintf("%s: asks its peers about old request IDs; it has indexed %d of %d entries", party.Party, storage.IndexedEntryCount, party.Report.TreeSize))
 		}
-		if count := party.Report.Storage.MissingBlockCount; count > 0 && party.Report.Complete {
-			lines = append(lines, fmt.Sprintf("%s: blocks that only other parties' archives hold: %d", party.Party, count))
-		} else if count > 0 {
+		if count := party.Report.Storage.MissingBlockCount; count > 0 {
 			lines = append(lines, fmt.Sprintf("%s: old messages are incomplete; blocks to fetch: %d", party.Party, count))
+		} else if gap := party.Report.Storage.Gap; gap != (status.Gap{}) {
+			lines = append(lines, fmt.Sprintf("%s: it has no verified copy of %s", party.Party, describeGap(gap)))
 		}
 		if problem := archiveProblems[party.Report.Storage.Archive]; problem != "" {
 			lines = append(lines, fmt.Sprintf("%s: %s", party.Party, problem))

@@ -17,7 +17,9 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
-// CheckStore audits the stored entries, and checks the blocks, the stored tree,
+const repairAdvice = "start the replica, which repairs its store, and check again once it is complete"
+
+// CheckStore audits the stored entries, and checks the blocks, the archive, the stored tree,
 // the request ID index, and the commitment and first payout of every request. It then checks that
 // the store and reference are of one history. client, which may be nil, supplies
 // the consistency proof if reference is larger than the store. progress may be nil.
@@ -25,7 +27,11 @@ func CheckStore(ctx context.Context, store *storage.Store, policy *receipt.Polic
 	client *logclient.Client, progress io.Writer,
 ) (*audit.Summary, error) {
 	if err := store.CheckFiles(ctx); err != nil {
-		return nil, fmt.Errorf("%w; start the replica, which repairs its store, and check again once it has caught up", err)
+		return nil, fmt.Errorf("%w; "+repairAdvice, err)
+	}
+	uncheckedObjectCount, err := store.CheckArchive(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("%w; "+repairAdvice, err)
 	}
 	// A mismatched block also fails the check of its entries, which would schedule no repair.
 	absentCount, err := checkBlocks(ctx, store)
@@ -53,6 +59,9 @@ func CheckStore(ctx context.Context, store *storage.Store, policy *receipt.Polic
 		return nil, err
 	}
 	summary.Warnings = append(summary.Warnings, warnings...)
+	if uncheckedObjectCount > 0 {
+		summary.Warnings = append(summary.Warnings, fmt.Sprintf("%d objects of the archive were not checked, because it is not configured or gave no answer", uncheckedObjectCount))
+	}
 	if absentCount > 0 {
 		summary.Warnings = append(summary.Warnings, fmt.Sprintf("%d blocks were not checked, because they are archived or not fetched yet", absentCount))
 	}
@@ -66,6 +75,10 @@ func CheckStore(ctx context.Context, store *storage.Store, policy *receipt.Polic
 		return nil, err
 	} else if skippedCount > 0 {
 		summary.Warnings = append(summary.Warnings, fmt.Sprintf("%d requests were not checked against their spending limits, because the store lacks their messages", skippedCount))
+	}
+	// The reads above take a damaged record from the archive without an error.
+	if err := cmp.Or(store.CheckSummaries(ctx), store.CheckCorruptRanges()); err != nil {
+		return nil, fmt.Errorf("%w; "+repairAdvice, err)
 	}
 	if head.Size < reference.Size {
 		summary.Warnings = append(summary.Warnings, fmt.Sprintf("the store lacks the last %d entries of the checkpoint", reference.Size-head.Size))

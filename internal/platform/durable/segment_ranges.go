@@ -1,6 +1,10 @@
 package durable
 
-import "slices"
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+)
 
 // RangeReader returns length bytes of a segment file from offset, or fewer if the file ends.
 type RangeReader func(offset, length int64) ([]byte, error)
@@ -73,4 +77,43 @@ func selectNearbyExtents(extents []recordExtent, byteLimit uint64) (selected []r
 		begin, end = min(begin, next.begin), max(end, next.end)
 	}
 	return extents, begin, end
+}
+
+// SegmentEncoder produces a segment of version 1 as a stream, without a file. The slots precede the
+// records, so the caller passes each record to AddSlot, and then in the same order to AppendRecord.
+type SegmentEncoder struct {
+	layout segmentLayout
+	// prefix is the header and the slots.
+	prefix []byte
+	size   int64
+}
+
+// NewSegmentEncoder starts the segment with the number segment, which has room for segmentSize records.
+func NewSegmentEncoder(format Format, segmentSize, segment uint64) *SegmentEncoder {
+	layout := segmentLayout{size: segmentSize, slotsOffset: HeaderSize}
+	prefix := make([]byte, layout.getDataOffset())
+	copy(prefix, format.EncodeHeader(int64(segment)))
+	return &SegmentEncoder{layout, prefix, layout.getDataOffset()}
+}
+
+// AddSlot reserves the next bytes of the segment for the record with number.
+func (e *SegmentEncoder) AddSlot(number uint64, record []byte) {
+	slot, size := e.prefix[e.layout.getSlotOffset(number):], len(record)+ChecksumSize
+	binary.BigEndian.PutUint64(slot, uint64(e.size))
+	binary.BigEndian.PutUint32(slot[8:], uint32(size))
+	e.size += int64(size)
+}
+
+// GetPrefix returns the bytes before the first record.
+func (e *SegmentEncoder) GetPrefix() []byte { return e.prefix }
+
+// GetSize returns the bytes of the whole segment.
+func (e *SegmentEncoder) GetSize() int64 { return e.size }
+
+// AppendRecord appends the record with number and its checksum to buffer. It fails unless the record fits its slot exactly.
+func (e *SegmentEncoder) AppendRecord(buffer []byte, number uint64, record []byte) ([]byte, error) {
+	if _, size, _ := e.layout.parseSlot(e.prefix[e.layout.getSlotOffset(number):]); int(size) != len(record)+ChecksumSize {
+		return nil, fmt.Errorf("record %d has %d bytes, but its slot has %d", number, len(record)+ChecksumSize, size)
+	}
+	return AppendChecksum(append(buffer, record...), len(buffer), int64(number)), nil
 }

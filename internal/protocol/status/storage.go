@@ -18,12 +18,22 @@ type Storage struct {
 	IndexedEntryCount uint64 `json:"indexed_entry_count"`
 	// IsJoiner is true while the party asks its peers about old request IDs.
 	IsJoiner bool `json:"joiner,omitempty"`
-	// IsComplete is true if no range is corrupt, and every missing block is in the archives of
-	// other parties. It is published as part of Report.Complete.
+	// Gap is zero unless it is all that keeps the store from being complete.
+	Gap Gap `json:"gap,omitzero"`
+	// IsComplete is true if no range is corrupt, and every record is on the disk or in an object that the
+	// party has verified at its archive's present location. It is published as part of Report.Complete.
 	IsComplete bool `json:"-"`
 	// The sizes of the file system are only in the party's own metrics.
 	FreeBytes     uint64 `json:"-"`
 	CapacityBytes uint64 `json:"-"`
+}
+
+// Gap bounds the old data of which a party has no verified copy. The party holds all later data.
+type Gap struct {
+	// Height is that of the highest such block, or 0. For an archive it is the end of that block's segment.
+	Height uint64 `json:"height"`
+	// EntryCount is the end of the highest such segment of entries, or 0.
+	EntryCount uint64 `json:"entry_count"`
 }
 
 // ArchiveState names no location and no cause, which only the party's own log has.
@@ -33,10 +43,10 @@ type ArchiveState string
 const (
 	ArchiveNone    ArchiveState = ""
 	ArchiveWorking ArchiveState = "working"
-	// ArchiveVerifying lasts until the archive has been identified and listed, and while an object is repaired.
+	// ArchiveVerifying lasts until each object is verified at the archive's present location, and while one is repaired.
 	ArchiveVerifying ArchiveState = "verifying"
 	// ArchiveFailing means that the last attempt of a task has failed.
 	ArchiveFailing ArchiveState = "failing"
-	// ArchiveUnconfigured means that the party has deleted local data, but its configuration names no archive.
+	// ArchiveUnconfigured means that the party has deleted or moved local data, but its configuration names no archive.
 	ArchiveUnconfigured ArchiveState = "unconfigured"
 )

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"path"
-	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -27,7 +26,7 @@ type ArchiveOptions struct {
 	Secret []byte
 	// LocalRetention is the age in block time after which a local copy is deleted, or 0 to keep all.
 	LocalRetention time.Duration
-	// BytesPerSecond limits the read-backs, unless it is 0. Bucket limits the uploads.
+	// BytesPerSecond limits the reads that verify an object, unless it is 0. Bucket limits the uploads.
 	BytesPerSecond uint64
 }
 
@@ -38,12 +37,7 @@ const (
 	archiveReadBytes = 2 << 20
 	// maxArchiveReadMemory bounds the bytes of the running reads, whose sizes come from the untrusted slots.
 	maxArchiveReadMemory = 256 << 20
-	// maxSuspectCount bounds the reports that wait for the archiver. A later read repeats a dropped one.
-	maxSuspectCount = 256
 )
-
-// errInvalidObject reports an object that is absent, corrupt or false, and not a bucket that fails to answer.
-var errInvalidObject = errors.New("the archive's object is missing or invalid")
 
 // objectID identifies the object of one segment. Its fields are part of the catalog's encoding.
 type objectID struct {
@@ -96,15 +90,14 @@ type archiveSource struct {
 	ArchiveOptions
 	// isUnreachable is true while the archiver cannot read the object `owner`.
 	isUnreachable atomic.Bool
-	// suspects are the objects in which a read has failed.
-	suspects chan objectID
+	evidence      archiveEvidence
 	// exports is indexed by the requesting party. The pending members share index 0.
 	exports [protocol.PartyCount + 1]archiveExports
 	memory  *semaphore.Weighted
 }
 
 func newArchiveSource(shared *environment, options ArchiveOptions) *archiveSource {
-	return &archiveSource{environment: shared, ArchiveOptions: options, suspects: make(chan objectID, maxSuspectCount), memory: semaphore.NewWeighted(maxArchiveReadMemory)}
+	return &archiveSource{environment: shared, ArchiveOptions: options, evidence: archiveEvidence{stamps: map[objectID]objectStamp{}}, memory: semaphore.NewWeighted(maxArchiveReadMemory)}
 }
 
 func (a *archiveSource) locateRecord(requested RecordRange) objectID {
@@ -121,24 +114,16 @@ func (a *archiveSource) mayHaveRecord(requested RecordRange) bool {
 	return current.hasObject(id) || id.Segment < current.Local.ListedEnds[id.Table] || id.Table == TableBlocks && current.Local.ListedAtMS == 0
 }
 
-// FetchRecords implements Source. It reports an invalid object to the archiver.
+// FetchRecords implements Source. It schedules the repair of an invalid object.
 func (a *archiveSource) FetchRecords(ctx context.Context, requested RecordRange, verify func(records [][]byte) error) ([][]byte, error) {
 	if !a.mayHaveRecord(requested) {
 		return nil, errors.New("the archive does not have it")
 	}
 	records, err := a.readRecords(ctx, requested, verify)
-	// A report from the repair's own reads would list the object again as soon as it is repaired.
-	if id := a.locateRecord(requested); errors.Is(err, errInvalidObject) && !slices.Contains(a.catalog.current.Load().Corrupt, id) {
-		a.reportSuspect(id)
+	if errors.Is(err, errInvalidObject) {
+		_ = a.addCorruptObjects([]objectID{a.locateRecord(requested)}) // A failure has stopped the store.
 	}
 	return records, err
-}
-
-func (a *archiveSource) reportSuspect(id objectID) {
-	select {
-	case a.suspects <- id:
-	default:
-	}
 }
 
 // readRecords returns a non-empty prefix of requested that is in one object.
@@ -170,21 +155,16 @@ func (a *archiveSource) readRecords(ctx context.Context, requested RecordRange, 
 			return records, err
 		}
 	}
-	// The cause is not wrapped, because ErrCorrupt is only about the local files.
-	return nil, fmt.Errorf("%w: %s: %s", errInvalidObject, name, err.Error())
+	return nil, newInvalidObjectError(a.locateRecord(requested), err)
 }
 
-// readRange reports an object as corrupt if its read fails both before and after a successful one of `owner`.
-// So an absent object, a bad sector or a cold storage class causes a repair, and an outage or an unmounted file system does not.
+// readRange reports an object as corrupt if its read fails twice, and isObjectFault holds in between.
 func (a *archiveSource) readRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
 	data, err := a.Bucket.ReadObject(ctx, name, offset, length)
-	if err == nil || ctx.Err() != nil || a.isUnreachable.Load() {
+	if err == nil || !a.isObjectFault(ctx, err) {
 		return data, err
 	}
-	if _, ownerErr := readArchiveID(ctx, a.Bucket, a.catalog.current.Load().Owner); ownerErr != nil {
-		return nil, err
-	}
-	if data, err = a.Bucket.ReadObject(ctx, name, offset, length); err != nil && ctx.Err() == nil {
+	if data, err = a.Bucket.ReadObject(ctx, name, offset, length); err != nil && ctx.Err() == nil && !errors.Is(err, bucket.ErrInconclusive) {
 		return nil, durable.NewCorruptError("read the object: %w", err)
 	}
 	return data, err

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"io/fs"
 	"iter"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -29,7 +30,7 @@ const (
 	catalogKeyInfo  = "custody/archive-catalog/v1"
 )
 
-// catalog lists the objects that this party has read back from its archive. A published value is immutable.
+// catalog lists the objects that this party has read back from its archive, wherever that was then. A published value is immutable.
 type catalog struct {
 	catalogHeader
 	// Chain is indexed by segment.
@@ -57,7 +58,7 @@ type catalogHeader struct {
 
 // localCatalog is true only for the store that has written it, so the archive's copy has zeros there.
 type localCatalog struct {
-	// The archive whose ID and location have the digest ArchiveID was last listed at ListedAtMS, or never if that
+	// The archive whose getStampedArchiveID is ArchiveID was last listed at ListedAtMS, or never if that
 	// is 0. It had no object of a table from the segment in ListedEnds on.
 	ArchiveID  [16]byte
 	ListedAtMS uint64
@@ -173,9 +174,10 @@ func decryptCatalog(aead cipher.AEAD, object []byte) (*catalog, error) {
 
 // catalogFile is the store's copy of the catalog. It is empty for a store that has had no archive.
 type catalogFile struct {
-	path    string
-	current atomic.Pointer[catalog]
-	mutex   sync.Mutex // serializes saveCatalog
+	path     string
+	current  atomic.Pointer[catalog]
+	mutex    sync.Mutex // serializes saveCatalog, and guards isClosed
+	isClosed bool
 }
 
 // loadCatalog takes a file that is corrupt or of another owner for empty. The archive's copy then replaces it.
@@ -202,10 +204,20 @@ func (f *catalogFile) loadCatalog(directory string, owner Owner) (corruption, er
 	return nil, nil
 }
 
+// closeCatalog refuses all later changes.
+func (f *catalogFile) closeCatalog() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.isClosed = true
+}
+
 // saveCatalog publishes the result of change once it is durable. change must clone a slice before it modifies it.
 func (f *catalogFile) saveCatalog(change func(*catalog)) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if f.isClosed {
+		return os.ErrClosed
+	}
 	next := *f.current.Load()
 	change(&next)
 	if err := durable.WriteDocument(f.path, catalogFormat, next.marshalFields()); err != nil {

@@ -134,6 +134,8 @@ const (
 	liesFault
 	// truncatesFault returns only half of each range of a segment.
 	truncatesFault
+	// throttlesFault refuses the reads of segments for the moment, and serves the other objects.
+	throttlesFault
 )
 
 // testBucket is a directory whose calls from the one with faultNumber on have fault.
@@ -148,6 +150,7 @@ type testBucket struct {
 	chunkReadCount, putCount atomic.Int64
 	// unreadableNames has the objects whose reads fail until they are replaced.
 	unreadableNames sync.Map
+	failsListings   atomic.Bool
 }
 
 func newTestBucket(directory string) *testBucket {
@@ -170,7 +173,7 @@ func (b *testBucket) startCall(ctx context.Context) (bucketFault, error) {
 	return fault, nil
 }
 
-func (b *testBucket) PutObject(ctx context.Context, name string, content *io.SectionReader) error {
+func (b *testBucket) PutObject(ctx context.Context, name string, content io.Reader, size int64) error {
 	if fault, err := b.startCall(ctx); err != nil || fault == emptyFault || fault == dropsFault {
 		return err
 	}
@@ -178,7 +181,7 @@ func (b *testBucket) PutObject(ctx context.Context, name string, content *io.Sec
 		b.putCount.Add(1)
 	}
 	b.unreadableNames.Delete(name)
-	return b.Bucket.PutObject(ctx, name, content)
+	return b.Bucket.PutObject(ctx, name, content, size)
 }
 
 func (b *testBucket) ReadObject(ctx context.Context, name string, offset, length int64) ([]byte, error) {
@@ -196,15 +199,20 @@ func (b *testBucket) ReadObject(ctx context.Context, name string, offset, length
 		return nil, fs.ErrNotExist
 	case fault == liesFault && isSegment:
 		return b.mismatched.ReadObject(ctx, name, offset, length)
+	case fault == throttlesFault && isSegment:
+		return nil, bucket.ErrInconclusive
 	case fault == truncatesFault && isSegment:
 		length /= 2
 	}
 	return b.Bucket.ReadObject(ctx, name, offset, length)
 }
 
-func (b *testBucket) ListObjects(ctx context.Context, visit func(name string)) error {
+func (b *testBucket) ListObjects(ctx context.Context, visit func(name, version string)) error {
 	if fault, err := b.startCall(ctx); err != nil || fault == emptyFault {
 		return err
+	}
+	if b.failsListings.Load() {
+		return syscall.EACCES
 	}
 	return b.Bucket.ListObjects(ctx, visit)
 }

@@ -59,8 +59,8 @@ func TestMovedArchiveIsListedAndScrubbed(t *testing.T) {
 	assert.RequireNoError(t, os.Truncate(getSegmentPath(s.bucket.directory, "log/level-0", 1), 10_000))
 	s.reopen(nil)
 	s.archiver.runSteps(s.archiver.listSteps()[:2])
-	if state, isReliable := s.getArchiveState(); isReliable {
-		t.Errorf("the store relies on an archive that it has not listed, whose state is %s", state)
+	if actual := s.GetStatus(); actual.IsComplete || actual.Archive != status.ArchiveVerifying {
+		t.Errorf("the store relies on an archive that it has not listed, with status %+v", actual)
 	}
 	s.reopen(newCompletePeers(t, s.chain))
 	waitUntil(t, func() error { return s.archiver.newListedWalk(objectID{TableChunks, 1}).verifyObject(skipThrottling) })
@@ -160,8 +160,8 @@ func TestUnmountedArchiveCausesNoCorruptionReport(t *testing.T) {
 	s := newAgedStore(t, getAgedChain())
 	s.reopen(nil)
 	s.bucket.setFault(emptyFault)
-	if _, err := s.NewReader(t.Context(), ReachIntake).ReadEntry(100); !errors.Is(err, ErrUnavailable) || len(s.archive.suspects) > 0 {
-		t.Errorf("the read has error %v and has reported %d objects, expected ErrUnavailable and none", err, len(s.archive.suspects))
+	if _, err := s.NewReader(t.Context(), ReachIntake).ReadEntry(100); !errors.Is(err, ErrUnavailable) || len(s.catalog.current.Load().Corrupt) > 0 {
+		t.Errorf("the read has error %v and has reported %d objects, expected ErrUnavailable and none", err, len(s.catalog.current.Load().Corrupt))
 	}
 }
 
@@ -192,13 +192,12 @@ func TestObjectUnderRepairIsNotReportedAgain(t *testing.T) {
 	t.Parallel()
 	s, lost := newAgedStore(t, getAgedChain()), objectID{TableChunks, 0}
 	assert.RequireNoError(t, os.Remove(filepath.Join(s.bucket.directory, lost.getName())))
-	for _, expectedCount := range []int{1, 0} {
+	for range 2 {
 		s.reopen(nil)
 		_, err := s.NewReader(t.Context(), ReachBackground).ReadRange(RecordRange{Table: TableChunks, First: 20, Count: 1}, 1)
 		assert.CheckErrorText(t, err, errInvalidObject.Error())
-		if count := len(s.archive.suspects); count != expectedCount {
-			t.Errorf("the read made %d reports, expected %d", count, expectedCount)
+		if corrupt := s.catalog.current.Load().Corrupt; !slices.Equal(corrupt, []objectID{lost}) {
+			t.Errorf("the damaged objects are %v, expected %v once", corrupt, lost)
 		}
-		assert.RequireNoError(t, s.archiver.addCorruptObjects([]objectID{lost}))
 	}
 }

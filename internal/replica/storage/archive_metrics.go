@@ -37,7 +37,7 @@ func registerArchiveGauges(registerer prometheus.Registerer, store *Store) {
 		promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: "custody_archive_" + name, Help: help}, func() float64 { return float64(getValue()) })
 	}
 	addGauge("failing", "1 if a task of the archiver fails, or if the party has deleted local data and has no archive.", func() uint64 {
-		if state, _ := store.getArchiveState(); state == status.ArchiveFailing || state == status.ArchiveUnconfigured {
+		if state := store.getArchiveState(); state == status.ArchiveFailing || state == status.ArchiveUnconfigured {
 			return 1
 		}
 		return 0

@@ -11,8 +11,8 @@ import (
 )
 
 // FreeSpace deletes the expired segments of blocks of the closed store in directory, oldest first, and returns their number.
-// It stores each in the archive as the archiver would, but stages it in the system's temporary directory, and writes to the store
-// only after a deletion. So it works on a full disk. The archiver later adds the objects to the catalog. options has no Peers.
+// It stores each in the archive as the archiver would, but writes to the store only after
+// a deletion. So it works on a full disk. The party is incomplete until its archiver has verified the objects again. options has no Peers.
 func FreeSpace(ctx context.Context, directory string, options Options) (deletedCount int, err error) {
 	return freeSpace(ctx, directory, options, getDefaultLimits())
 }
@@ -25,6 +25,7 @@ func freeSpace(ctx context.Context, directory string, options Options, sizes lim
 	if err != nil {
 		return 0, err
 	}
+	s.catalog.closeCatalog()
 	defer func() { s.cancel(); err = errors.Join(err, s.lock.Close()) }()
 	if err := s.openChain(options.Owner, options.HasClusterMismatch); err != nil {
 		return 0, err
@@ -38,10 +39,6 @@ func freeSpace(ctx context.Context, directory string, options Options, sizes lim
 		return 0, err
 	}
 	a.hasCompared = true // The catalogs are not used.
-	if a.stagingParent, err = os.MkdirTemp("", "custody-upload-"); err != nil {
-		return 0, err
-	}
-	defer os.RemoveAll(a.stagingParent)
 	children, err := a.listSegmentChildren()
 	if err != nil {
 		return 0, err

@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 
 	"github.com/purlane/custody/internal/platform/durable"
@@ -68,5 +67,5 @@ func readArchiveID(ctx context.Context, location bucket.Bucket, owner Owner) (id
 }
 
 func putBytes(ctx context.Context, location bucket.Bucket, name string, content []byte) error {
-	return location.PutObject(ctx, name, io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))))
+	return location.PutObject(ctx, name, bytes.NewReader(content), int64(len(content)))
 }

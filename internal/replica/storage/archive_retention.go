@@ -105,17 +105,23 @@ func (a *archiver) markChunks() (bool, error) {
 	if a.LocalRetention == 0 || activation == 0 || activation > a.getOldestSnapshot().TreeSize || a.index.isBackfilling() || current.LeavingCount == current.LevelCounts[0] {
 		return false, nil
 	}
-	entry, err := a.log.ReadEntry((current.LeavingCount+1)*a.limits.countSegmentEntries() - 1)
-	if err != nil {
-		return false, err
-	}
-	if _, timeMS, err := receipt.ParseEntryHeader(entry); err != nil || !a.hasExpired(timeMS) {
+	if hasExpired, err := a.haveChunksExpired(current.LeavingCount); !hasExpired {
 		return false, err
 	}
 	if err := a.summarizeChunks(current.LeavingCount); err != nil {
 		return false, err
 	}
 	return true, a.changeCatalog(func(c *catalog) { c.LeavingCount++ })
+}
+
+// haveChunksExpired goes by the time of the segment's last entry.
+func (a *archiver) haveChunksExpired(segment uint64) (bool, error) {
+	entry, err := a.log.newLogReader(a.ctx, ReachBackground).ReadEntry((segment+1)*a.limits.countSegmentEntries() - 1)
+	if err != nil {
+		return false, err
+	}
+	_, timeMS, err := receipt.ParseEntryHeader(entry)
+	return err == nil && a.hasExpired(timeMS), err
 }
 
 // summarizeChunks makes the tags and the kept chunks of a segment intact and durable.
@@ -140,6 +146,10 @@ func (a *archiver) deleteChunks() (bool, error) {
 	}
 	segment, found, err := findLowestSegment(a.log.tree.tables[0])
 	if !found || segment >= deletableCount {
+		return false, err
+	}
+	// The operator can have raised the retention since the segment was marked.
+	if hasExpired, err := a.haveChunksExpired(segment); !hasExpired {
 		return false, err
 	}
 	for _, step := range []func(segment uint64) error{a.storeChunks, a.summarizeChunks} {

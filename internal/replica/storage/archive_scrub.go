@@ -7,12 +7,16 @@ import (
 	"github.com/purlane/custody/internal/platform/wait"
 )
 
+// archiveReadMessage follows a pass of the scrubber, and the verification of a moved archive.
+const archiveReadMessage = "finished reading the whole archive"
+
 // scrubArchiveRepeatedly verifies every object at the rate of the store's scrubber. A pass starts at most
 // once in limits.archiveScrubInterval, because providers charge for each byte.
 func (a *archiver) scrubArchiveRepeatedly() {
 	throttle := newThrottle(a.ctx, scrubBytesPerSecond)
 	for wait.SleepFor(a.ctx, a.limits.archiveInterval) == nil {
-		if !a.isConfirmed.Load() {
+		// The archiver is reading the unverified objects itself.
+		if isListed, unverifiedCount := a.evidence.getState(); !isListed || unverifiedCount > 0 {
 			continue
 		}
 		if err := a.scrubArchive(throttle); err != nil && a.ctx.Err() == nil {
@@ -36,25 +40,20 @@ func (a *archiver) scrubArchive(throttle throttleFunc) error {
 		}
 	}
 	for id := range current.listObjectsFrom(a.catalog.current.Load().Local.NextScrubbed) {
-		if err := a.newListedWalk(id).verifyObject(throttle); errors.Is(err, errInvalidObject) {
-			select {
-			case a.suspects <- id:
-			case <-a.ctx.Done():
-				return a.ctx.Err()
-			}
-		} else if err != nil {
+		err := a.newListedWalk(id).verifyObject(throttle)
+		if errors.Is(err, errInvalidObject) {
+			err = a.addCorruptObjects([]objectID{id})
+		} else if err != nil && a.ctx.Err() == nil {
+			// The state of the object is unknown until a read succeeds.
+			a.evidence.removeStamp(id, true)
+		}
+		if err != nil {
 			return err
 		}
 		if err := a.changeLocalCatalog(func(local *localCatalog) { local.NextScrubbed = objectID{id.Table, id.Segment + 1} }); err != nil {
 			return err
 		}
 	}
-	// An operator who has moved the archive waits for this message, and then for completeness.
-	for len(a.suspects) > 0 {
-		if err := wait.SleepFor(a.ctx, a.limits.archiveInterval); err != nil {
-			return err
-		}
-	}
-	a.logger.Info("finished reading the whole archive")
+	a.logger.Info(archiveReadMessage)
 	return a.changeLocalCatalog(func(local *localCatalog) { local.IsScrubbing = false })
 }

@@ -3,6 +3,8 @@ package storage
 import (
 	"context"
 	"errors"
+	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -374,7 +376,10 @@ func TestRebuiltStoreReusesItsArchive(t *testing.T) {
 	original, peers := newAgedStore(t, chain), newCompletePeers(t, chain)
 	for _, minJoinerGap := range []uint64{100, maxTreeSize} {
 		s := original.copyStore(t)
-		s.Store, s.sizes.minJoinerGap = original.Store, minJoinerGap
+		// The party has verified the copy before it loses its disk.
+		s.reopen(nil)
+		s.runArchiver()
+		s.sizes.minJoinerGap = minJoinerGap
 		s.rebuildStore(peers.source)
 		peers.chunkCount.Store(0)
 		s.reopen(peers)
@@ -554,5 +559,61 @@ func TestSlowArchiveAnswersNextRequestOfPeer(t *testing.T) {
 	})
 	if records, _ := exports.exportRecords(RecordRange{Table: TableBlocks, First: 8, Count: 1}, 3, nil); len(records) != 1 || records[0][0] != 8 {
 		t.Errorf("the records are %v, expected block 8", records)
+	}
+}
+
+func TestRaisedRetentionKeepsMarkedChunks(t *testing.T) {
+	t.Parallel()
+	s := newSealedStore(t, getAgedChain())
+	s.runArchiver()
+	s.archive.LocalRetention = agedHeight * time.Minute
+	assert.RequireNoError(t, s.runToDeletion())
+	if deleted := s.listDeletedObjects(); s.GetLeavingSize() == 0 || slices.Contains(deleted, "log/level-0/00000000.segment") {
+		t.Errorf("the store has marked %d entries and deleted %q, expected the marked ones to stay", s.GetLeavingSize(), deleted)
+	}
+}
+
+// observedBucket calls onPut before each upload.
+type observedBucket struct {
+	*testBucket
+	onPut func()
+}
+
+func (b observedBucket) PutObject(ctx context.Context, name string, content io.Reader, size int64) error {
+	b.onPut()
+	return b.testBucket.PutObject(ctx, name, content, size)
+}
+
+func TestUploadTakesNoDiskSpace(t *testing.T) {
+	t.Parallel()
+	s := newSealedStore(t, getAgedChain())
+	s.archive.LocalRetention = 0
+	expected := listFileSizes(t, s.directory, ".segment")
+	s.archive.Bucket = observedBucket{s.bucket, func() {
+		if actual := listFileSizes(t, s.directory, ".segment"); !maps.Equal(actual, expected) {
+			t.Errorf("during an upload the store has the files %v, expected %v", actual, expected)
+		}
+	}}
+	if s.runArchiver(); s.bucket.putCount.Load() != 6 {
+		t.Errorf("the archiver made %d uploads, expected 6", s.bucket.putCount.Load())
+	}
+}
+
+func TestCheckFindsLocalDamageThatArchiveHides(t *testing.T) {
+	t.Parallel()
+	original := newSealedStore(t, getAgedChain())
+	original.archive.LocalRetention = 0
+	original.runArchiver()
+	for table, source := range map[string]*archivedStore{"log/level-0": original, "log/tags": newAgedStore(t, getAgedChain()), "log/kept": newAgedStore(t, getAgedChain())} {
+		s := source.copyStore(t)
+		path := getSegmentPath(s.directory, table, 0)
+		flipBit(t, path, assert.RequireValue(os.Stat(path)).Size()-10)
+		s.reopen(nil)
+		if table == "log/level-0" {
+			assert.RequireValue(s.NewReader(t.Context(), ReachBackground).ReadEntry(agedSegmentEntries - 1))
+		}
+		if err := errors.Join(s.CheckSummaries(t.Context()), s.CheckCorruptRanges()); !errors.Is(err, ErrCorrupt) {
+			t.Errorf("with damage in %s the check has error %v, expected ErrCorrupt", table, err)
+		}
 	}
 }

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/purlane/custody/internal/replica/storage/bucket"
 )
 
-// earlierChainRetryFactor times limits.archiveInterval, an hour, passes between two attempts at blocks that no source has.
+// earlierChainRetryFactor times limits.archiveInterval, an hour, is the longest pause between two attempts at blocks that no source has.
 const earlierChainRetryFactor = 360
 
 // archiveLog stores the next sealed segment of the log. A segment of branches follows the segments below it.
@@ -59,11 +61,18 @@ func (a *archiver) archiveChain() (bool, error) {
 		return false, nil
 	}
 	err := a.storeChainSegment(end - 1)
-	if isEarlier && errors.Is(err, ErrUnavailable) {
-		// An operator may have discarded these blocks, so their absence raises no alert.
-		a.logger.Warn("no source has all blocks of a segment that an earlier release has archived", "last_height", lastHeight, "error", err)
-		a.earlierChainRetryTime = time.Now().Add(earlierChainRetryFactor * a.limits.archiveInterval)
+	isLacking := isEarlier && errors.Is(err, ErrUnavailable) && !errors.Is(err, bucket.ErrInconclusive)
+	if isEarlier {
+		a.lacksEarlierBlocks.Store(isLacking)
+	}
+	if isLacking {
+		// Operators may have discarded these blocks, so their absence is a gap and no failure of the archive.
+		a.logger.Warn("no source has all blocks of a segment that is no longer on the disk", "last_height", lastHeight, "error", err)
+		a.earlierChainBackoff.Min, a.earlierChainBackoff.Max = a.limits.archiveInterval, earlierChainRetryFactor*a.limits.archiveInterval
+		a.earlierChainRetryTime = time.Now().Add(a.earlierChainBackoff.NextDelay())
 		return false, nil
+	} else if isEarlier && err == nil {
+		a.earlierChainBackoff.Reset()
 	}
 	return err == nil, err
 }

@@ -1,20 +1,17 @@
 package storage
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/protocol"
 )
-
-// stagingDirectory has the one object that is being uploaded.
-const stagingDirectory = "upload"
 
 // fetchFunc has the contract of Source.FetchRecords.
 type fetchFunc func(ctx context.Context, requested RecordRange, verify func(records [][]byte) error) ([][]byte, error)
@@ -112,21 +109,18 @@ func (w *objectWalk) verifyObject(throttle throttleFunc) error {
 	})
 }
 
-// storeObject returns nil only after it has read a whole, durable and separate copy from the archive. It first uploads one that is missing or invalid.
+// storeObject returns nil only after stampObject has. It first uploads an object that is missing or invalid.
 func (a *archiver) storeObject(walk *objectWalk) error {
-	objectFile, syncErr := a.Bucket.SyncObject(a.ctx, walk.id.getName())
-	if err := a.checkSeparateFile(walk.id, objectFile); err != nil {
+	if err := a.stampObject(walk); !errors.Is(err, errInvalidObject) {
 		return err
 	}
-	if syncErr == nil {
-		if err := walk.verifyObject(a.throttle); !errors.Is(err, errInvalidObject) {
-			return err
-		}
+	if err := a.addCorruptObjects([]objectID{walk.id}); err != nil {
+		return err
 	}
 	if err := walk.uploadObject(); err != nil {
 		return err
 	}
-	return walk.verifyObject(a.throttle)
+	return a.stampObject(walk)
 }
 
 // checkSeparateFile fails if a link or a mount makes objectFile, which may be nil, the store's own segment.
@@ -145,32 +139,73 @@ func (a *archiver) checkSeparateFile(id objectID, objectFile fs.FileInfo) error 
 	return nil
 }
 
-// uploadObject replaces the object only with a complete one. A failed write of the staged copy does not stop the store.
+// uploadObject replaces the object only with a complete one. It reads the records twice, first for the slots,
+// because a staged copy of gigabytes could fill the disk that the archive is to free.
 func (w *objectWalk) uploadObject() error {
-	directory := filepath.Join(w.stagingParent, stagingDirectory)
-	if err := os.RemoveAll(directory); err != nil {
-		return err
-	}
-	defer os.RemoveAll(directory)
-	staged := durable.NewTable(directory, getObjectFormat(w.id.Table), w.limits.getSegmentSize(w.id.Table))
-	err := w.walkRecords(w.readFromAnySource, func(first uint64, records [][]byte) error { return stageRecords(staged, w.id.Table, first, records) })
-	if err := errors.Join(err, staged.Close()); err != nil {
-		return err
-	}
-	file, err := os.Open(staged.GetSegmentPath(w.id.Segment))
+	encoder := durable.NewSegmentEncoder(getObjectFormat(w.id.Table), w.limits.getSegmentSize(w.id.Table), w.id.Segment)
+	err := w.walkStoredRecords(func(number uint64, record []byte) error {
+		encoder.AddSlot(number, record)
+		return nil
+	})
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err := errors.Join(err, w.confirmArchive()); err != nil {
+	if err := w.confirmArchive(); err != nil {
 		return err
 	}
-	if err := w.Bucket.PutObject(w.ctx, w.id.getName(), io.NewSectionReader(file, 0, info.Size())); err != nil {
+	reader, writer := io.Pipe()
+	writeResult := make(chan error, 1)
+	go func() {
+		err := w.writeObject(writer, encoder)
+		writer.CloseWithError(err)
+		writeResult <- err
+	}()
+	err = w.Bucket.PutObject(w.ctx, w.id.getName(), reader, encoder.GetSize())
+	reader.Close()
+	if writeErr := <-writeResult; writeErr != nil && !errors.Is(writeErr, io.ErrClosedPipe) {
+		return writeErr
+	} else if err == nil {
+		w.archiveMetrics.uploadedBytes.Add(float64(encoder.GetSize()))
+	}
+	return err
+}
+
+// writeObject keeps the records in the order in which they are read, so that one ranged read returns many.
+func (w *objectWalk) writeObject(destination io.Writer, encoder *durable.SegmentEncoder) error {
+	buffered := bufio.NewWriterSize(destination, archiveReadBytes)
+	if _, err := buffered.Write(encoder.GetPrefix()); err != nil {
 		return err
 	}
-	w.archiveMetrics.uploadedBytes.Add(float64(info.Size()))
-	return nil
+	err := w.walkStoredRecords(func(number uint64, record []byte) error {
+		encoded, err := encoder.AppendRecord(buffered.AvailableBuffer(), number, record)
+		if err == nil {
+			_, err = buffered.Write(encoded)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return buffered.Flush()
+}
+
+// walkStoredRecords calls visit with each verified record from any source, in the form that the object has.
+func (w *objectWalk) walkStoredRecords(visit func(number uint64, record []byte) error) error {
+	return w.walkRecords(w.readFromAnySource, func(first uint64, records [][]byte) error {
+		if w.id.Table < TableAttachments {
+			records = compressRecords(records)
+		}
+		for i, record := range records {
+			number := first + uint64(i)
+			if w.id.Table == TableBlocks {
+				number = first - uint64(i)
+			}
+			if err := visit(number, record); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 func getObjectFormat(table TableID) durable.Format {
@@ -184,19 +219,24 @@ func getObjectFormat(table TableID) durable.Format {
 	}
 }
 
-// stageRecords keeps the records in the order in which they are read, so that one ranged read returns many.
-func stageRecords(staged *durable.Table, table TableID, first uint64, records [][]byte) (err error) {
-	switch table {
-	case TableBlocks:
-		for i, record := range records {
-			err = errors.Join(err, staged.Put(first-uint64(i), record))
+// normalizeBlockRecords gives fetched records, which descend from height, an encoding that does not depend on
+// their source. It drops the certificates, of which each party has another, and which nothing has verified.
+func normalizeBlockRecords(records [][]byte, height uint64) ([][]byte, error) {
+	normalized := make([][]byte, len(records))
+	for i, record := range records {
+		block, err := parseBlockRecord(record, height-uint64(i))
+		if err == nil {
+			block, err = block.packFrames()
 		}
-		return err
-	case tableIDLists:
-		return staged.Put(first, records...)
-	default:
-		return staged.Put(first, compressRecords(records)...)
+		if err != nil {
+			return nil, err
+		}
+		block.Certificate = nil
+		if normalized[i], err = block.marshalRecord(); err != nil {
+			return nil, err
+		}
 	}
+	return normalized, nil
 }
 
 // readFromAnySource is a fetchFunc that prefers the local files, and builds the ID lists.
@@ -210,7 +250,10 @@ func (a *archiver) readFromAnySource(ctx context.Context, requested RecordRange,
 			}
 			_ = a.chain.checkBlockRead(requested.First, fmt.Errorf("%w: %w", ErrCorrupt, err))
 		}
-		return a.fetchRecords(ctx, ReachBackground, requested, verify)
+		if records, err = a.fetchRecords(ctx, ReachBackground, requested, verify); err != nil {
+			return nil, err
+		}
+		return normalizeBlockRecords(records, requested.First)
 	case tableIDLists:
 		authenticator, err := reader.newListAuthenticator(requested.First, 1)
 		if err != nil {

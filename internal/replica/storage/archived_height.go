@@ -95,7 +95,7 @@ func (c *chainStore) raiseArchivedHeight(height uint64) error {
 }
 
 // getUnservedHeight returns the highest archived block that the store cannot read from its archive,
-// or 0. Only the command `store archive` of earlier releases has left such blocks.
+// or 0. FreeSpace, a lost catalog and the command `store archive` of earlier releases leave such blocks.
 func (c *chainStore) getUnservedHeight() uint64 {
 	height := c.getArchivedHeight()
 	if c.archive == nil || height == 0 {

@@ -91,9 +91,8 @@ func TestReleasedStoreKeepsItsArchivedHeight(t *testing.T) {
 	assert.RequireNoError(t, errors.Join(writeArchivedVersion1(directory), os.Remove(getSegmentPath(directory, chainDirectory, 0))))
 	for range 2 {
 		store := openTestStoreWithPeers(t, directory, newTestPeers(t, nil))
-		waitForCompleteness(t, store, true)
-		if height := store.GetStatus().ArchivedHeight; height != segmentEnd-1 {
-			t.Errorf("the archived height is %d, expected %d", height, segmentEnd-1)
+		if actual := store.GetStatus(); actual.ArchivedHeight != segmentEnd-1 || actual.IsComplete || actual.CorruptRangeCount > 0 {
+			t.Errorf("the status is %+v, expected an intact but incomplete store with the archived height %d", actual, segmentEnd-1)
 		}
 		assert.RequireNoError(t, store.Close())
 	}

@@ -7,19 +7,18 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/purlane/custody/internal/platform/wait"
-	"github.com/purlane/custody/internal/protocol/status"
 )
 
 const (
-	listingInterval = 24 * time.Hour
 	// ownerTimeout is shorter than the bucket's, because readers skip an archive that has missed it.
 	ownerTimeout = 10 * time.Second
 	// catalogTimeout is how long a backfill waits to learn what it need not fetch.
@@ -37,31 +36,34 @@ type archiver struct {
 	log       *logStore
 	index     *requestIndex
 	snapshots *snapshotSet
-	// stagingParent contains stagingDirectory.
-	stagingParent string
 	// endCatalogWait closes catalogChecked.
 	endCatalogWait func()
 
 	// isFailing is true while the last attempt of any step has failed.
 	isFailing atomic.Bool
-	// isConfirmed is true while `owner` names this party, and its archive has been listed.
-	isConfirmed atomic.Bool
+	// lacksEarlierBlocks is true if no source had the highest segment of the chain that neither the disk nor the catalog has.
+	lacksEarlierBlocks atomic.Bool
 
 	// The remaining fields belong to archiveRepeatedly.
 	cipher      cipher.AEAD
 	throttle    throttleFunc
 	hasCompared bool
-	hasListed   bool
+	listedAt    time.Time
 	archiveID   [16]byte
 	// publishedSequence is that of the archive's catalog, or 0 if it has no valid one.
 	publishedSequence uint64
+	// If hasPublishedStamps is true, the object `verified` has the stamps as of publishedChangeCount.
+	hasPublishedStamps   bool
+	publishedChangeCount uint64
+	stampsPublishedAt    time.Time
 	// earlierChainRetryTime ends the pause after a failure of archiveChain below the archived height.
 	earlierChainRetryTime time.Time
+	earlierChainBackoff   wait.Backoff
 }
 
 func newArchiver(s *Store, owner Owner) *archiver {
 	return &archiver{
-		archiveSource: s.archive, owner: owner, chain: s.chainStore, log: s.logStore, index: s.requestIndex, snapshots: s.snapshotSet, stagingParent: s.directory,
+		archiveSource: s.archive, owner: owner, chain: s.chainStore, log: s.logStore, index: s.requestIndex, snapshots: s.snapshotSet,
 		throttle: newThrottle(s.ctx, s.archive.BytesPerSecond), endCatalogWait: sync.OnceFunc(func() { close(s.catalogChecked) }),
 	}
 }
@@ -87,18 +89,21 @@ func (a *archiver) listSteps() []archiveStep {
 		{description: "read the archive's catalog", run: a.compareCatalogs, isPrerequisite: true},
 		{description: "list the archive", run: a.listArchive},
 		{description: "repair the archive", run: a.repairObject},
+		{description: "verify a copied or changed object", run: a.verifyNextObject},
 		{description: "archive blocks", run: a.archiveChain},
 		{description: "archive entries", run: a.archiveLog},
 		{description: "delete archived blocks", run: a.deleteBlocks},
 		{description: "mark archived entries for deletion", run: a.markChunks},
 		{description: "delete archived entries", run: a.deleteChunks},
 		{description: "write the archive's catalog", run: a.publishCatalog},
+		{description: "write the archive's list of verified objects", run: a.publishStamps},
 	}
 }
 
 // archiveRepeatedly runs until the store stops.
 func (a *archiver) archiveRepeatedly() {
 	defer a.endCatalogWait()
+	_ = os.RemoveAll(filepath.Join(a.directory, "upload")) // An earlier release has staged its uploads there.
 	steps := a.listSteps()
 	for delay := time.Duration(0); wait.SleepFor(a.ctx, delay) == nil; {
 		if delay = 0; !a.runSteps(steps) {
@@ -178,15 +183,10 @@ func (a *archiver) identifyArchive() (bool, error) {
 	digest := sha256.Sum256(append(id[:], a.Location...))
 	id = [16]byte(digest[:])
 	if err != nil || id != a.archiveID {
-		a.archiveID, a.hasCompared, a.hasListed = id, false, false
+		a.archiveID, a.hasCompared = id, false
+		a.evidence.discardListing()
 	}
-	a.updateConfirmation(err == nil)
 	return false, err
-}
-
-func (a *archiver) updateConfirmation(isOwn bool) {
-	local := a.catalog.current.Load().Local
-	a.isConfirmed.Store(isOwn && a.hasCompared && local.ListedAtMS != 0 && local.ArchiveID == a.archiveID)
 }
 
 // confirmArchive precedes each upload and deletion, since the verification before it can take long.
@@ -226,7 +226,6 @@ func (a *archiver) compareCatalogs() (hasProgressed bool, err error) {
 		}
 	}
 	a.hasCompared = true
-	a.updateConfirmation(true)
 	return false, a.chain.raiseArchivedHeight(a.catalog.current.Load().ArchivedHeight)
 }
 
@@ -260,7 +259,12 @@ func (a *archiver) considerCatalog(object []byte) error {
 	}
 	published.Local.ScrubStartMS = uint64(time.Now().UnixMilli())
 	a.logger.Info("adopting the archive's catalog", "tree_size", size, "archived_height", published.ArchivedHeight)
-	return a.changeCatalog(func(c *catalog) { *c = *published })
+	return a.changeCatalog(func(c *catalog) {
+		// `store check` records damage only in the store's copy.
+		isKnown := makeSet(published.Corrupt)
+		published.Corrupt = append(published.Corrupt, slices.DeleteFunc(slices.Clone(c.Corrupt), func(id objectID) bool { return isKnown[id] })...)
+		*c = *published
+	})
 }
 
 func (a *archiver) publishCatalog() (bool, error) {
@@ -290,108 +294,4 @@ func (a *archiver) getSealedEnd() SnapshotInfo {
 		return snapshots[len(snapshots)-1]
 	}
 	return SnapshotInfo{}
-}
-
-// listArchive finds lost objects after each start, and then daily.
-func (a *archiver) listArchive() (bool, error) {
-	current, startTime := a.catalog.current.Load(), time.Now()
-	if a.hasListed && startTime.Sub(time.UnixMilli(int64(current.Local.ListedAtMS))).Abs() < listingInterval {
-		return false, nil
-	}
-	var ends [tableIDLists + 1]uint64
-	isListed, hasCatalog := map[objectID]bool{}, false
-	err := a.Bucket.ListObjects(a.ctx, func(name string) {
-		hasCatalog = hasCatalog || name == catalogName
-		if id, isValid := parseObjectName(name); isValid {
-			ends[id.Table] = max(ends[id.Table], id.Segment+1)
-			if current.hasObject(id) {
-				isListed[id] = true
-			}
-		}
-	})
-	if err != nil {
-		return false, err
-	}
-	if !hasCatalog {
-		a.publishedSequence = 0
-	}
-	absent := slices.DeleteFunc(slices.Collect(current.listObjectsFrom(objectID{})), func(id objectID) bool { return isListed[id] })
-	if err := a.addCorruptObjects(absent); err != nil {
-		return false, err
-	}
-	err = a.changeLocalCatalog(func(local *localCatalog) {
-		// A listing does not reveal the truncated objects of a copy, so the scrubber starts at once.
-		if local.ListedAtMS != 0 && local.ArchiveID != a.archiveID {
-			local.ScrubStartMS, local.IsScrubbing = 0, false
-		}
-		local.ArchiveID, local.ListedAtMS, local.ListedEnds = a.archiveID, uint64(startTime.UnixMilli()), ends
-	})
-	a.hasListed = err == nil
-	a.updateConfirmation(true)
-	return false, err
-}
-
-// addCorruptObjects passes over the objects that the catalog does not list as verified.
-func (a *archiver) addCorruptObjects(ids []objectID) error {
-	current, isKnown := a.catalog.current.Load(), map[objectID]bool{}
-	for _, id := range current.Corrupt {
-		isKnown[id] = true
-	}
-	var added []objectID
-	for _, id := range ids {
-		if current.hasObject(id) && !isKnown[id] {
-			isKnown[id], added = true, append(added, id)
-		}
-	}
-	if len(added) == 0 {
-		return nil
-	}
-	a.logger.Error("found missing or damaged objects in the archive", "object_count", len(added), "first_object", added[0].getName())
-	return a.changeCatalog(func(c *catalog) { c.Corrupt = slices.Concat(c.Corrupt, added) })
-}
-
-// repairObject attempts the first corrupt object. After a failure that becomes the last, so it delays no other.
-func (a *archiver) repairObject() (bool, error) {
-	var suspects []objectID
-	for range len(a.suspects) {
-		suspects = append(suspects, <-a.suspects)
-	}
-	if err := a.addCorruptObjects(suspects); err != nil {
-		return false, err
-	}
-	current := a.catalog.current.Load()
-	if len(current.Corrupt) == 0 {
-		return false, nil
-	}
-	id, remaining := current.Corrupt[0], slices.Clone(current.Corrupt[1:])
-	var failure error
-	if current.hasObject(id) {
-		failure = a.storeObject(a.newListedWalk(id))
-	}
-	if failure != nil {
-		remaining, failure = append(remaining, id), fmt.Errorf("object %s: %w", id.getName(), failure)
-	} else {
-		a.logger.Info("repaired an object of the archive", "object", id.getName())
-	}
-	if slices.Equal(remaining, current.Corrupt) {
-		return false, failure
-	}
-	return true, errors.Join(failure, a.changeCatalog(func(c *catalog) { c.Corrupt = remaining }))
-}
-
-// getArchiveState returns the status of the archive, and whether the party can rely on it for the records that are not local.
-func (s *Store) getArchiveState() (state status.ArchiveState, isReliable bool) {
-	current := s.catalog.current.Load()
-	switch a := s.archiver; {
-	case a == nil && (current.LeavingCount > 0 || current.ArchivedHeight > 0):
-		return status.ArchiveUnconfigured, false
-	case a == nil:
-		return status.ArchiveNone, true
-	case a.isFailing.Load():
-		return status.ArchiveFailing, a.isConfirmed.Load() && len(current.Corrupt) == 0
-	case !a.isConfirmed.Load() || len(current.Corrupt) > 0:
-		return status.ArchiveVerifying, false
-	default:
-		return status.ArchiveWorking, true
-	}
 }

@@ -175,8 +175,8 @@ func TestSegmentsThatPeersArchivedNeedNoInventory(t *testing.T) {
 	assert.RequireNoError(t, InstallSnapshot(directory, (&snapshot{block: newEmptyBlock(height).Block}).marshalFields()))
 	store := openTestStore(t, directory)
 	assert.RequireNoError(t, store.progress.saveProgress(func(p *progress) { p.PeerArchivedHeight = height }))
-	if status := store.GetStatus(); !status.IsComplete {
-		t.Fatalf("the status is %+v, expected a complete store", status)
+	if status := store.GetStatus(); status.IsComplete || status.Gap.Height != height {
+		t.Fatalf("the status is %+v, expected a store that lacks only the blocks up to %d", status, height)
 	}
 }
 
@@ -248,8 +248,8 @@ func TestFetchedBlocksKeepKnowledgeOfPeersArchives(t *testing.T) {
 	// One peer has copied the higher range back, and the peers with new disks have fetched it too.
 	peers.lowestHeight, peers.archivedHeight = blocksPerRange, 0
 	assert.CheckErrorText(t, store.backfillBlocks(), "no party has the data")
-	if status, absence := store.GetStatus(), store.GetAbsence(); !status.IsComplete || status.MissingBlockCount != blocksPerRange-1 || absence.ArchivedHeight != segmentEnd-1 {
-		t.Errorf("the status is %+v and the absence %+v, expected a complete store that reports the archived height %d", status, absence, segmentEnd-1)
+	if status, absence := store.GetStatus(), store.GetAbsence(); status.IsComplete || status.Gap.Height != blocksPerRange-1 || absence.ArchivedHeight != segmentEnd-1 {
+		t.Errorf("the status is %+v and the absence %+v, expected an incomplete store that reports the archived height %d", status, absence, segmentEnd-1)
 	}
 }
 

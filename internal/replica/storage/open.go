@@ -273,6 +273,7 @@ func (s *Store) Close() error {
 	s.cancel()
 	close(s.pendingSnapshot)
 	s.background.Wait()
+	s.catalog.closeCatalog()
 	s.tree.hashMutex.Lock()
 	defer s.tree.hashMutex.Unlock()
 	if err := s.repairer.saveOfflineCorruption(); err != nil {

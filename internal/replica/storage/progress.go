@@ -21,7 +21,7 @@ type progress struct {
 	// ScrubbedRanges is the number of ranges of each kind that the running pass has verified.
 	ScrubbedRanges [scrubbedKindCount]uint64
 	// PeerArchivedHeight is the height up to which three peers had archived the blocks when
-	// none supplied a missing one. Up to there, a missing block is in another party's archive.
+	// none supplied a missing one. The archiver may then delete the later segments. It does not count for completeness.
 	PeerArchivedHeight uint64
 	// HighestPeerArchivedHeight is the highest value that PeerArchivedHeight has had. The peers
 	// from which it came may have lost their disks since.

@@ -337,7 +337,7 @@ func (p *archivedPeers) FetchArchivedHeight(context.Context) uint64 {
 	return p.height.Load()
 }
 
-func TestStoreIsCompleteOnlyWithAllBlocksThatAreNotArchived(t *testing.T) {
+func TestStoreIsCompleteOnlyWithAllBlocks(t *testing.T) {
 	t.Parallel()
 	source := openTestStore(t, newTestChain(28, 20).buildStore(t, 20))
 	for _, isArchived := range []bool{false, true} {
@@ -360,11 +360,14 @@ func TestStoreIsCompleteOnlyWithAllBlocksThatAreNotArchived(t *testing.T) {
 			peers.height.Store(20)
 		}
 		waitUntil(t, func() error {
-			if status := store.GetStatus(); !status.IsComplete || (status.MissingBlockCount > 0) != isArchived {
+			if status := store.GetStatus(); status.IsComplete == isArchived || isArchived && store.progress.current.Load().PeerArchivedHeight != 20 {
 				return fmt.Errorf("with isArchived %t the status is %+v", isArchived, status)
 			}
 			return nil
 		})
+		if isArchived {
+			requireIncomplete(t, store)
+		}
 	}
 }
 

@@ -78,7 +78,12 @@ func (s *scrubber) scrubRanges(throttle throttleFunc) error {
 	for kind := range scrubbedKindCount {
 		for number := s.progress.current.Load().ScrubbedRanges[kind]; number < rangeCounts[kind]; number++ {
 			target := dataRange{kind, number}
-			if err := s.repairer.checkRead(target, s.units[kind].verifyRange(number, throttle)); err != nil && !errors.Is(err, ErrCorrupt) {
+			err := s.repairer.checkRead(target, s.units[kind].verifyRange(number, throttle))
+			// The damage is durable before the saved position passes it.
+			if errors.Is(err, ErrCorrupt) {
+				err = s.checkWrite(s.repairer.saveCorruption())
+			}
+			if err != nil {
 				return err
 			}
 			saves.Do(func() {

@@ -126,24 +126,31 @@ func (s *Store) scrubSnapshotsRepeatedly() {
 	}
 }
 
-// GetStatus describes the store for operators. It examines up to limits.filesPerInventoryStep files.
-func (s *Store) GetStatus() status.Storage {
-	hasAllRecords, _ := s.inventory.advanceInventory()
-	result := s.GetCounters()
-	begin, end := s.getMissingBlocks()
-	_, isArchiveReliable := s.getArchiveState()
-	result.IsComplete = hasAllRecords && isArchiveReliable && result.CorruptRangeCount == 0 && (begin == end || end-1 <= s.progress.current.Load().PeerArchivedHeight)
-	return result
+// CheckSummaries verifies the tags and the kept chunks, which a read from the archive does not need. It schedules their repair.
+func (s *Store) CheckSummaries(ctx context.Context) error {
+	for number := uint64(0); number*entriesPerRange < min(s.GetLeavingSize(), s.GetSize()) && ctx.Err() == nil; number++ {
+		if err := s.repairer.checkRead(dataRange{logRange, number}, s.logStore.verifyRange(number, skipThrottling)); err != nil && !errors.Is(err, ErrCorrupt) {
+			return err
+		}
+	}
+	return ctx.Err()
 }
 
-// GetCounters is GetStatus without IsComplete, and without its cost.
+// CheckCorruptRanges fails if any read has found local damage that is not repaired, even if the archive has then supplied the record.
+func (s *Store) CheckCorruptRanges() error {
+	if ranges := s.repairer.corruption.listRanges(); len(ranges) > 0 {
+		return durable.NewCorruptError("%s cannot be read from the disk; damaged ranges: %d", ranges[0], len(ranges))
+	}
+	return nil
+}
+
+// GetCounters is GetStatus without IsComplete and Gap, and without its cost.
 func (s *Store) GetCounters() status.Storage {
 	var fileSystem unix.Statfs_t
 	_ = unix.Statfs(s.directory, &fileSystem) // A failure reads as a full disk.
 	begin, end := s.getMissingBlocks()
-	archiveState, _ := s.getArchiveState()
 	return status.Storage{
-		Archive: archiveState, ArchivedEntryCount: s.GetLeavingSize(),
+		Archive: s.getArchiveState(), ArchivedEntryCount: s.GetLeavingSize(),
 		MissingBlockCount: end - begin, ArchivedHeight: s.getArchivedHeight(), CorruptRangeCount: s.repairer.corruption.countRanges(),
 		IndexedEntryCount: s.ids.GetEnd(), IsJoiner: s.getLiveIndex() != s.ids,
 		FreeBytes: fileSystem.Bavail * uint64(fileSystem.Bsize), CapacityBytes: fileSystem.Blocks * uint64(fileSystem.Bsize),

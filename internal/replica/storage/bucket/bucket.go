@@ -4,6 +4,8 @@ package bucket
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"time"
@@ -11,19 +13,32 @@ import (
 	"golang.org/x/time/rate"
 )
 
+// ErrInconclusive marks a failure that says nothing about an object's content, such as a timeout or throttling.
+var ErrInconclusive = errors.New("the archive gave no usable answer")
+
+func markInconclusive(err error) error { return fmt.Errorf("%w: %w", ErrInconclusive, err) }
+
+// ObjectInfo describes a stored object.
+type ObjectInfo struct {
+	// Version changes when the object is written, truncated or replaced.
+	Version string
+	// File is nil unless the object is a file of this machine.
+	File fs.FileInfo
+}
+
 // Bucket is safe for concurrent use. A name is a relative path with slashes. Each call ends
 // soon after its context, and has a timeout that grows with its size.
 type Bucket interface {
-	// PutObject durably creates or replaces an object. A failure leaves the old or the new content.
-	PutObject(ctx context.Context, name string, content *io.SectionReader) error
+	// PutObject durably creates or replaces an object of size bytes. A failure, also one of content, leaves the old or the new object.
+	PutObject(ctx context.Context, name string, content io.Reader, size int64) error
 	// ReadObject returns length bytes from offset, or fewer if the object ends. It bypasses this
 	// machine's caches. The error for an absent object matches fs.ErrNotExist.
 	ReadObject(ctx context.Context, name string, offset, length int64) ([]byte, error)
-	// SyncObject makes an object durable, whichever program has written it. It returns the
-	// object's file if that is on this machine, also together with an error, and otherwise nil.
-	SyncObject(ctx context.Context, name string) (fs.FileInfo, error)
-	// ListObjects calls visit with the name of each object. The calls are serial, and end before it returns.
-	ListObjects(ctx context.Context, visit func(name string)) error
+	// SyncObject makes an object durable, whichever program has written it. It can return
+	// ObjectInfo.File together with an error. It fails for an object that the provider is going to delete.
+	SyncObject(ctx context.Context, name string) (ObjectInfo, error)
+	// ListObjects calls visit with the name and ObjectInfo.Version of each object. The calls are serial, and end before it returns.
+	ListObjects(ctx context.Context, visit func(name, version string)) error
 }
 
 const (

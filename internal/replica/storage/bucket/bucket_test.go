@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"log"
 	"math/rand/v2"
+	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
@@ -17,6 +18,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/purlane/custody/internal/platform/durable/durabletest"
@@ -26,7 +28,21 @@ import (
 )
 
 func putBytes(ctx context.Context, location bucket.Bucket, name string, content []byte) error {
-	return location.PutObject(ctx, name, io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))))
+	return location.PutObject(ctx, name, io.MultiReader(bytes.NewReader(content)), int64(len(content)))
+}
+
+// checkVersions replaces the object with name.
+func checkVersions(t *testing.T, location bucket.Bucket, name string) {
+	info := assert.RequireValue(location.SyncObject(t.Context(), name))
+	versions := map[string]string{}
+	assert.RequireNoError(t, location.ListObjects(t.Context(), func(name, version string) { versions[name] = version }))
+	assert.RequireNoError(t, putBytes(t.Context(), location, name, []byte("shorter")))
+	if replaced := assert.RequireValue(location.SyncObject(t.Context(), name)); versions[name] != info.Version || replaced.Version == info.Version {
+		t.Errorf("the version is %q, in the listing %q, and after a write %q", info.Version, versions[name], replaced.Version)
+	}
+	if _, err := location.SyncObject(t.Context(), name[:len(name)-1]); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("the sync of an absent object has error %v, expected fs.ErrNotExist", err)
+	}
 }
 
 // checkContract writes an object of size bytes, and objectCount small ones.
@@ -52,9 +68,17 @@ func checkContract(t *testing.T, location bucket.Bucket, size int64, objectCount
 	if data, err := location.ReadObject(ctx, "log/large", 0, 9); !bytes.Equal(data, content[:9]) {
 		t.Errorf("the object starts with %q after a cancelled upload, with error %v", data, err)
 	}
-	if err := location.ListObjects(cancelled, func(string) {}); err == nil {
+	if err := location.ListObjects(cancelled, func(string, string) {}); err == nil {
 		t.Error("a cancelled listing has succeeded")
 	}
+
+	if err := location.PutObject(ctx, "log/large", io.MultiReader(bytes.NewReader(make([]byte, size-1)), iotest.ErrReader(io.ErrClosedPipe)), size); err == nil {
+		t.Error("an upload whose content has failed has succeeded")
+	}
+	if data, err := location.ReadObject(ctx, "log/large", 0, 9); !bytes.Equal(data, content[:9]) {
+		t.Errorf("the object starts with %q after a failed upload, with error %v", data, err)
+	}
+	checkVersions(t, location, "log/large")
 
 	expected := []string{"log/large"}
 	for i := range objectCount {
@@ -62,7 +86,7 @@ func checkContract(t *testing.T, location bucket.Bucket, size int64, objectCount
 		assert.RequireNoError(t, putBytes(ctx, location, expected[i+1], []byte{1}))
 	}
 	var names []string
-	assert.RequireNoError(t, location.ListObjects(ctx, func(name string) { names = append(names, name) }))
+	assert.RequireNoError(t, location.ListObjects(ctx, func(name, _ string) { names = append(names, name) }))
 	if slices.Sort(names); !slices.Equal(names, expected) {
 		t.Errorf("the listing has %d names from %q, expected %d", len(names), names[:min(len(names), 3)], len(expected))
 	}
@@ -88,6 +112,76 @@ func TestUploadIsPaced(t *testing.T) {
 	defer cancel()
 	if err := putBytes(ctx, bucket.NewDirectory(t.TempDir(), 1), "object", make([]byte, 1<<20)); err == nil {
 		t.Error("a megabyte was uploaded within its timeout at one byte a second")
+	}
+}
+
+// blockedReader fails once isReleased is closed.
+type blockedReader struct{ isReading, isReleased chan struct{} }
+
+func (r blockedReader) Read([]byte) (int, error) {
+	close(r.isReading)
+	<-r.isReleased
+	return 0, io.ErrClosedPipe
+}
+
+func TestAbandonedWriteSharesNoFileWithItsRetry(t *testing.T) {
+	location, content := bucket.NewDirectory(t.TempDir(), 0), blockedReader{make(chan struct{}), make(chan struct{})}
+	defer close(content.isReleased)
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		<-content.isReading
+		cancel()
+	}()
+	if err := location.PutObject(ctx, "object", content, 1); !errors.Is(err, bucket.ErrInconclusive) {
+		t.Errorf("the abandoned write has error %v, expected ErrInconclusive", err)
+	}
+	assert.CheckErrorText(t, putBytes(t.Context(), location, "object", []byte{1}), "has not ended")
+}
+
+func openMockS3(t *testing.T, handler http.HandlerFunc) bucket.Bucket {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	return assert.RequireValue(bucket.NewS3(bucket.S3Location{
+		Endpoint: assert.RequireValue(url.Parse(server.URL)), Region: "region", Bucket: "bucket", AccessKeyID: "id", SecretAccessKey: "secret",
+	}, 0))
+}
+
+func TestOnlyAnswersAboutAnObjectAreConclusive(t *testing.T) {
+	for _, test := range []struct {
+		status       int
+		code         string
+		isConclusive bool
+	}{
+		{http.StatusServiceUnavailable, "SlowDown", false},
+		{http.StatusTooManyRequests, "TooManyRequests", false},
+		{http.StatusBadRequest, "RequestTimeout", false},
+		{http.StatusOK, "IgnoredRange", false},
+		{http.StatusForbidden, "InvalidObjectState", true},
+		{http.StatusNotFound, "NoSuchKey", true},
+	} {
+		t.Run(test.code, func(t *testing.T) {
+			t.Parallel()
+			location := openMockS3(t, func(response http.ResponseWriter, _ *http.Request) {
+				response.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+				response.WriteHeader(test.status)
+				fmt.Fprintf(response, "<Error><Code>%s</Code></Error>", test.code)
+			})
+			if _, err := location.ReadObject(t.Context(), "object", 5, 5); err == nil || errors.Is(err, bucket.ErrInconclusive) == test.isConclusive {
+				t.Errorf("the error is %v, expected one with isConclusive %t", err, test.isConclusive)
+			}
+		})
+	}
+}
+
+func TestExpiringObjectIsNotDurable(t *testing.T) {
+	location := openMockS3(t, func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		response.Header().Set("X-Amz-Expiration", `expiry-date="Fri, 23 Dec 2033 00:00:00 GMT", rule-id="cleanup"`)
+		fmt.Fprint(response, "<ListBucketResult><Contents><Key>object</Key><Size>1</Size></Contents></ListBucketResult>")
+	})
+	_, err := location.SyncObject(t.Context(), "object")
+	if assert.CheckErrorText(t, err, `rule "cleanup" deletes the object on 2033-12-23`); !errors.Is(err, bucket.ErrInconclusive) {
+		t.Errorf("the error %v would cause an upload", err)
 	}
 }
 

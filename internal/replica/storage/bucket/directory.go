@@ -3,12 +3,16 @@ package bucket
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"github.com/purlane/custody/internal/platform/durable"
@@ -25,16 +29,32 @@ type directory struct {
 	path    string
 	permits chan struct{}
 	uploads *rate.Limiter
+	// writtenNames has the name of each object whose write is running.
+	writtenNames sync.Map
 }
 
 // NewDirectory returns the bucket whose objects are the files below path. uploadBytesPerSecond is 0 for no limit.
 func NewDirectory(path string, uploadBytesPerSecond uint64) Bucket {
-	return &directory{path, make(chan struct{}, maxBlockedCalls), newUploadLimiter(uploadBytesPerSecond)}
+	return &directory{path: path, permits: make(chan struct{}, maxBlockedCalls), uploads: newUploadLimiter(uploadBytesPerSecond)}
 }
 
-// runCall abandons call if it outlasts ctx, because no system call on a network file system can be
-// cancelled. The caller may use what call has written only after a result of nil.
+// inconclusiveErrors are about the machine or the network, and not about a file.
+var inconclusiveErrors = []error{
+	context.DeadlineExceeded, context.Canceled, unix.ETIMEDOUT, unix.EAGAIN, unix.EINTR, unix.EBUSY, unix.ESTALE,
+	unix.EMFILE, unix.ENFILE, unix.ENOMEM, unix.ENOBUFS, unix.ENOTCONN, unix.ECONNRESET, unix.EHOSTDOWN, unix.EHOSTUNREACH,
+}
+
 func (d *directory) runCall(ctx context.Context, call func() error) error {
+	err := d.waitForCall(ctx, call)
+	if slices.ContainsFunc(inconclusiveErrors, func(target error) bool { return errors.Is(err, target) }) {
+		return markInconclusive(err)
+	}
+	return err
+}
+
+// waitForCall abandons call if it outlasts ctx, because no system call on a network file system can be
+// cancelled. The caller may use what call has written only after a result of nil.
+func (d *directory) waitForCall(ctx context.Context, call func() error) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -61,11 +81,16 @@ func (d *directory) runCall(ctx context.Context, call func() error) error {
 	return ctx.Err()
 }
 
-func (d *directory) PutObject(ctx context.Context, name string, content *io.SectionReader) error {
-	ctx, cancel := withTransferTimeout(ctx, content.Size())
+func (d *directory) PutObject(ctx context.Context, name string, content io.Reader, size int64) error {
+	ctx, cancel := withTransferTimeout(ctx, size)
 	defer cancel()
 	return d.runCall(ctx, func() error {
-		return writeFile(filepath.Join(d.path, name), pacedReader{io.NopCloser(content), ctx, d.uploads}, content.Size())
+		// The writes of one object share a temporary file, which an abandoned one could still change or rename.
+		if _, isRunning := d.writtenNames.LoadOrStore(name, true); isRunning {
+			return fmt.Errorf("an earlier write of %s has not ended", filepath.Join(d.path, name))
+		}
+		defer d.writtenNames.Delete(name)
+		return writeFile(filepath.Join(d.path, name), pacedReader{io.NopCloser(content), ctx, d.uploads}, size)
 	})
 }
 
@@ -113,18 +138,30 @@ func readFile(path string, offset, length int64) ([]byte, error) {
 	return data, err
 }
 
-func (d *directory) SyncObject(ctx context.Context, name string) (fs.FileInfo, error) {
+// readFileVersion includes the change time, which no program can carry over to a copy. It omits the
+// inode number, which some network file systems change at each mount.
+func readFileVersion(path string) (string, error) {
+	var stat unix.Stat_t
+	if err := unix.Stat(path, &stat); err != nil {
+		return "", &fs.PathError{Op: "stat", Path: path, Err: err}
+	}
+	return fmt.Sprint(stat.Size, stat.Mtim.Nano(), stat.Ctim.Nano()), nil
+}
+
+func (d *directory) SyncObject(ctx context.Context, name string) (ObjectInfo, error) {
 	statCtx, cancel := withTransferTimeout(ctx, 0)
 	defer cancel()
-	var info fs.FileInfo
+	var info ObjectInfo
 	err := d.runCall(statCtx, func() (err error) {
-		info, err = os.Stat(filepath.Join(d.path, name))
+		if info.File, err = os.Stat(filepath.Join(d.path, name)); err == nil {
+			info.Version, err = readFileVersion(filepath.Join(d.path, name))
+		}
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return ObjectInfo{}, err
 	}
-	ctx, cancel = withTransferTimeout(ctx, info.Size())
+	ctx, cancel = withTransferTimeout(ctx, info.File.Size())
 	defer cancel()
 	return info, d.runCall(ctx, func() error { return d.syncFile(name) })
 }
@@ -143,24 +180,29 @@ func (d *directory) syncFile(name string) error {
 	return err
 }
 
-func (d *directory) ListObjects(ctx context.Context, visit func(name string)) error {
+func (d *directory) ListObjects(ctx context.Context, visit func(name, version string)) error {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	return d.listDirectory(ctx, "", visit)
 }
 
-func (d *directory) listDirectory(ctx context.Context, prefix string, visit func(name string)) error {
+func (d *directory) listDirectory(ctx context.Context, prefix string, visit func(name, version string)) error {
 	var files []fs.DirEntry
+	var versions []string
 	err := d.runCall(ctx, func() (err error) {
 		files, err = os.ReadDir(filepath.Join(d.path, prefix))
+		for _, file := range files {
+			version, _ := readFileVersion(filepath.Join(d.path, prefix, file.Name())) // A later read of the object tells the cause.
+			versions = append(versions, version)
+		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	for _, file := range files {
+	for i, file := range files {
 		if !file.IsDir() {
-			visit(prefix + file.Name())
+			visit(prefix+file.Name(), versions[i])
 			continue
 		}
 		// The root of a file system has lost+found, which only root can read.

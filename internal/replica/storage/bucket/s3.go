@@ -8,7 +8,9 @@ import (
 	"io/fs"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -66,11 +68,11 @@ func (t pacedTransport) RoundTrip(request *http.Request) (*http.Response, error)
 	return t.transport.RoundTrip(request)
 }
 
-func (b *s3Bucket) PutObject(ctx context.Context, name string, content *io.SectionReader) error {
-	ctx, cancel := withTransferTimeout(ctx, content.Size())
+func (b *s3Bucket) PutObject(ctx context.Context, name string, content io.Reader, size int64) error {
+	ctx, cancel := withTransferTimeout(ctx, size)
 	defer cancel()
 	// A bucket with an object lock requires Content-MD5.
-	_, err := b.client.Client.PutObject(ctx, b.bucket, b.prefix+name, content, content.Size(), minio.PutObjectOptions{SendContentMd5: true})
+	_, err := b.client.Client.PutObject(ctx, b.bucket, b.prefix+name, content, size, minio.PutObjectOptions{SendContentMd5: true})
 	return b.describeError("write", name, err)
 }
 
@@ -84,39 +86,75 @@ func (b *s3Bucket) ReadObject(ctx context.Context, name string, offset, length i
 	if err := options.SetRange(offset, offset+length-1); err != nil {
 		return nil, err
 	}
-	body, _, _, err := b.client.GetObject(ctx, b.bucket, b.prefix+name, options)
+	body, _, header, err := b.client.GetObject(ctx, b.bucket, b.prefix+name, options)
 	if minio.ToErrorResponse(err).Code == minio.InvalidRange {
 		return nil, nil
 	} else if err != nil {
 		return nil, b.describeError("read", name, err)
 	}
 	defer body.Close()
+	// A proxy that ignores the range sends the start of the object, which would look like damage.
+	if received := header.Get("Content-Range"); offset > 0 && !strings.HasPrefix(received, fmt.Sprintf("bytes %d-", offset)) {
+		return nil, b.describeError("read", name, fmt.Errorf("the response has Content-Range %q, expected the bytes from %d; the endpoint must support ranged reads", received, offset))
+	}
 	data, err := io.ReadAll(io.LimitReader(body, length))
 	return data, b.describeError("read", name, err)
 }
 
-// SyncObject sends no request, because S3 serves only durable objects.
-func (b *s3Bucket) SyncObject(context.Context, string) (fs.FileInfo, error) { return nil, nil }
-
-func (b *s3Bucket) ListObjects(ctx context.Context, visit func(name string)) error {
-	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+// SyncObject writes nothing, because S3 serves only durable objects.
+func (b *s3Bucket) SyncObject(ctx context.Context, name string) (info ObjectInfo, err error) {
+	ctx, cancel := withTransferTimeout(ctx, 0)
 	defer cancel()
-	for object := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: b.prefix, Recursive: true}) {
-		if object.Err != nil {
-			return b.describeError("list", "", object.Err)
+	// The version comes from a listing, because some servers spell the ETag differently in a header.
+	err = b.listPrefix(ctx, name, func(listedName, version string) {
+		if listedName == name {
+			info.Version = version
 		}
-		visit(strings.TrimPrefix(object.Key, b.prefix))
+	})
+	if err != nil {
+		return info, markInconclusive(err)
+	} else if info.Version == "" {
+		return info, b.describeError("find", name, minio.ErrorResponse{Code: minio.NoSuchKey})
 	}
-	// The iterator ends without an error if it is cancelled between two pages.
-	return b.describeError("list", "", ctx.Err())
+	object, err := b.client.StatObject(ctx, b.bucket, b.prefix+name, minio.StatObjectOptions{})
+	if err == nil && !object.Expiration.IsZero() {
+		err = fmt.Errorf("the lifecycle rule %q deletes the object on %s; remove that rule", object.ExpirationRuleID, object.Expiration.Format(time.DateOnly))
+	}
+	return info, b.describeError("examine", name, err)
 }
 
+func (b *s3Bucket) ListObjects(ctx context.Context, visit func(name, version string)) error {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	return b.listPrefix(ctx, "", visit)
+}
+
+func (b *s3Bucket) listPrefix(ctx context.Context, prefix string, visit func(name, version string)) error {
+	for object := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true}) {
+		if object.Err != nil {
+			return b.describeError("list", prefix, object.Err)
+		}
+		visit(strings.TrimPrefix(object.Key, b.prefix), fmt.Sprintf("%d %s %d", object.Size, object.ETag, object.LastModified.Unix()))
+	}
+	// The iterator ends without an error if it is cancelled between two pages.
+	return b.describeError("list", prefix, ctx.Err())
+}
+
+// inconclusiveStatuses are those of an overloaded or unreachable server. Status 500 can be due to one object's lost data.
+var inconclusiveStatuses = []int{
+	http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout,
+}
+
+// describeError takes each failure without an error response of the server as inconclusive.
 func (b *s3Bucket) describeError(operation, name string, err error) error {
 	if err == nil {
 		return nil
 	}
-	if response, found := errors.AsType[minio.ErrorResponse](err); found && response.Code == minio.NoSuchKey {
+	switch response, found := errors.AsType[minio.ErrorResponse](err); {
+	case found && response.Code == minio.NoSuchKey:
 		err = fs.ErrNotExist
+	case !found || slices.Contains(inconclusiveStatuses, response.StatusCode) || response.Code == "RequestTimeout" || response.Code == "SlowDown":
+		err = markInconclusive(err)
 	}
 	return fmt.Errorf("%s s3://%s/%s%s: %w", operation, b.bucket, b.prefix, name, err)
 }
