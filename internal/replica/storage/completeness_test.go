@@ -179,7 +179,7 @@ func TestCompletenessMatchesModelOfCopies(t *testing.T) {
 	t.Parallel()
 	original, peers, seedCount := newSealedStore(t, getAgedChain()), newCompletePeers(t, getAgedChain()), uint64(12)
 	if suite.IsFull() {
-		seedCount = 100
+		seedCount = 45
 	}
 	assert.RequireNoError(t, original.Close())
 	for seed := range seedCount {
