@@ -41,12 +41,12 @@ func TestArchiveOfLastRelease(t *testing.T) {
 	segmentPath := filepath.Join(archives, owner.String(), "00000000.segment")
 	segment := assert.RequireValue(os.ReadFile(segmentPath))
 
-	// Without an [archive] table the upgraded parties behave as before. The rebuilt party's signer needs no block.
+	// Without an [archive] table the upgraded parties sign, but are incomplete. The rebuilt party's signer needs no block.
 	assert.RequireNoError(t, os.RemoveAll(c.GetParty(rebuilt).DataDirectory))
 	options.Executable = ""
 	c = archivingCluster{cluster.Start(t, options)}
-	c.waitForReports(t, protocol.AllParties, "completeness without the archived blocks", func(report *status.Report) bool {
-		return report.Complete && report.Storage.ArchivedHeight+report.Storage.MissingBlockCount == archivedHeight
+	c.waitForReports(t, protocol.AllParties, "readiness without the archived blocks", func(report *status.Report) bool {
+		return report.Ready && report.Recovery == status.RecoveryRejoined && !report.Complete && report.Storage.ArchivedHeight+report.Storage.MissingBlockCount == archivedHeight
 	})
 	c.requireRetryAndConflict(t, 5, 6)
 	if _, refusal := c.fetchReceipt(t, 500); refusal == nil || refusal.Code != client.CodeArchived {

@@ -52,8 +52,8 @@
 //     ceremony is open, they wait for a new one.
 //   - inventory has the inode, size and modification time of each full segment that held all its
 //     records, so that a start reads only the others.
-//   - catalog lists the objects that this party has verified in its archive, and what it has
-//     deleted.
+//   - catalog lists the objects that its archive must have, the damaged ones, and what the
+//     party has deleted.
 //   - archived has the last archived height. It counts only if progress has the same owner.
 //
 // # Snapshots
@@ -129,6 +129,7 @@
 //     of 4,096 entries, and an HMAC that also covers their subtree hash.
 //   - catalog is a copy of the store's catalog with the key of that HMAC, under AES-256-GCM with a
 //     key that derives from the replica's secret.
+//   - verified has a stamp for each object that the party has read at this location.
 //   - owner has the cluster, the party and a random ID. Only "custody store init-archive" writes
 //     it.
 //
@@ -138,12 +139,15 @@
 // without its chunk, so a new ID does not wait for the archive. Each record of tags is bound to its
 // subtree hash, and an invalid one drops no candidate.
 //
+// An upload reads the records twice, for the slots and for the content, and stages nothing on disk.
+// Blocks that it has fetched get a canonical encoding, so both reads agree whichever peer answers.
+//
 // A rebuilt party adopts the archive's catalog if that decrypts and its own tree has the catalog's
 // root. For the deleted segments it then fetches only the branches, the kept chunks and the ID
 // lists.
 //
 // A replica serves its archive to its peers, except for blocks that an earlier release has archived
 // and that the catalog does not list. It reports the height of those. A party that no peer supplies
-// with a block records the third-highest such height, and counts as complete without the blocks up
-// to there.
+// with a block records the third-highest such height, so that it can delete the segments above it.
+// It stays incomplete.
 package storage

@@ -1,0 +1,46 @@
+# Completeness from evidence
+
+`complete` is the only guard before an operator destroys a disk or an archive. Testers made it true wrongly in five ways, and reading the code gave three more: a failed listing, a lost catalog beside a lost archive, and three peers'
+claim that an earlier release had moved the blocks. All had one cause. The party was complete unless a flag said otherwise, so each path that set no flag was a bug.
+
+The rule is now the reverse. A record counts only if the inventory finds it on the disk, or if it is in an object with a stamp for the present location.
+
+## What identifies a verified object
+
+| Option | Result |
+|---|---|
+| The archive's URL, as before | A copy at the same path on a new machine passes. |
+| The object's size | A copy that was preallocated, or has a flipped bit, passes. |
+| Size and modification time | `cp -a` and `rsync -a` carry both over to a copy that nobody has read. |
+| The inode number too | Some network file systems change it at each mount, and each mount would cost a read of the whole archive. |
+| Size, modification time and change time; for S3, size, ETag and time | Chosen. No program can set a change time. The price is that `chown` or `chmod` causes a new read. |
+
+## Where the evidence is kept
+
+A file in the store would be lost with the disk. A rebuilt party would then read its whole archive before it is complete, which is 171 days for ten years' 74 TB at the default rate, by calculation.
+A new version of the catalog would keep the previous release from starting, and a party may return to that release.
+
+So the stamps are a separate object of the archive. Each is an HMAC under the catalog's key, so the object needs no encryption, no header that names a location, and no local copy. A stale or copied stamp simply matches nothing.
+
+The previous release recorded no versions. Its verifications count once, at the first listing of an unchanged location, and become stamps. If its scrubber was due or running, the rest of that pass does not count, because the pass may
+have been the check of a move. An archive that was badly copied to the same path under that release is therefore found only by the next scrub.
+
+## Data that nobody has
+
+Without the exemption, a cluster that has discarded old blocks could never start planned work. A setting in `replica.toml` that waives those blocks was rejected: it would be another flag that makes `complete` true without
+evidence, and would stay after the loss had grown. Each party instead reports its gap, and `custody status` accepts an acknowledgement only while all seven report exactly that gap. A party without its `[archive]` table reports
+none, because its archive may still exist.
+
+The parties' alert for an incomplete store keeps firing after an acknowledgement. A local range that is damaged at all seven parties is reported as damage, not as a loss.
+
+## Other changes to the archive
+
+- A write to a directory that outlasted its timeout shared its temporary file with the retry. The retry now fails until that write has ended.
+- Entries that were marked for deletion were deleted although `local_retention` had been raised since. The deletion checks their age again.
+- An S3 object with an expiry date no longer counts as stored.
+- A server that confirms an upload before its fsync can lose the object just after the local copy is deleted. No request reveals that, and a delay would only guess at the server's write-back. The manual states the requirement.
+
+## The test
+
+`TestCompletenessMatchesModelOfCopies` runs seeded sequences of deletions, freed space, moves, damage, lost catalogs, restored backups and changed settings. After each step of the archiver it compares `complete` with the files that
+exist. At the end it gives the store complete peers, and requires that it becomes complete and has every copy.
