@@ -65,7 +65,12 @@ func (t pacedTransport) RoundTrip(request *http.Request) (*http.Response, error)
 		request = request.Clone(request.Context())
 		request.Body = pacedReader{request.Body, request.Context(), t.uploads}
 	}
-	return t.transport.RoundTrip(request)
+	response, err := t.transport.RoundTrip(request)
+	// The client hides the status. A server that ignores the range sends the start of the object, which would look like damage.
+	if requested := request.Header.Get("Range"); err == nil && response.StatusCode == http.StatusOK && requested != "" && !strings.HasPrefix(requested, "bytes=0-") {
+		return nil, errors.Join(fmt.Errorf("the response to the range %s has status 200, expected 206; the endpoint must support ranged reads", requested), response.Body.Close())
+	}
+	return response, err
 }
 
 func (b *s3Bucket) PutObject(ctx context.Context, name string, content io.Reader, size int64) error {
@@ -77,28 +82,29 @@ func (b *s3Bucket) PutObject(ctx context.Context, name string, content io.Reader
 }
 
 func (b *s3Bucket) ReadObject(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	data, _, err := b.readRange(ctx, name, offset, length)
+	return data, err
+}
+
+func (b *s3Bucket) readRange(ctx context.Context, name string, offset, length int64) (data []byte, object minio.ObjectInfo, err error) {
 	if length == 0 {
-		return nil, nil
+		return nil, object, nil
 	}
 	ctx, cancel := withTransferTimeout(ctx, length)
 	defer cancel()
 	var options minio.GetObjectOptions
 	if err := options.SetRange(offset, offset+length-1); err != nil {
-		return nil, err
+		return nil, object, err
 	}
-	body, _, header, err := b.client.GetObject(ctx, b.bucket, b.prefix+name, options)
+	body, object, _, err := b.client.GetObject(ctx, b.bucket, b.prefix+name, options)
 	if minio.ToErrorResponse(err).Code == minio.InvalidRange {
-		return nil, nil
+		return nil, object, nil
 	} else if err != nil {
-		return nil, b.describeError("read", name, err)
+		return nil, object, b.describeError("read", name, err)
 	}
 	defer body.Close()
-	// A proxy that ignores the range sends the start of the object, which would look like damage.
-	if received := header.Get("Content-Range"); offset > 0 && !strings.HasPrefix(received, fmt.Sprintf("bytes %d-", offset)) {
-		return nil, b.describeError("read", name, fmt.Errorf("the response has Content-Range %q, expected the bytes from %d; the endpoint must support ranged reads", received, offset))
-	}
-	data, err := io.ReadAll(io.LimitReader(body, length))
-	return data, b.describeError("read", name, err)
+	data, err = io.ReadAll(io.LimitReader(body, length))
+	return data, object, b.describeError("read", name, err)
 }
 
 // SyncObject writes nothing, because S3 serves only durable objects.
@@ -116,11 +122,11 @@ func (b *s3Bucket) SyncObject(ctx context.Context, name string) (info ObjectInfo
 	} else if info.Version == "" {
 		return info, b.describeError("find", name, minio.ErrorResponse{Code: minio.NoSuchKey})
 	}
-	object, err := b.client.StatObject(ctx, b.bucket, b.prefix+name, minio.StatObjectOptions{})
+	_, object, err := b.readRange(ctx, name, 0, 1)
 	if err == nil && !object.Expiration.IsZero() {
-		err = fmt.Errorf("the lifecycle rule %q deletes the object on %s; remove that rule", object.ExpirationRuleID, object.Expiration.Format(time.DateOnly))
+		err = b.describeError("keep", name, fmt.Errorf("the lifecycle rule %q deletes the object on %s; remove that rule", object.ExpirationRuleID, object.Expiration.Format(time.DateOnly)))
 	}
-	return info, b.describeError("examine", name, err)
+	return info, err
 }
 
 func (b *s3Bucket) ListObjects(ctx context.Context, visit func(name, version string)) error {
