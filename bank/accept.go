@@ -23,9 +23,15 @@ type AcceptOptions struct {
 	// LastBatch is the last batch that the payment system has taken, or 0. It must
 	// come from that system's own records: only it reveals a restored backup.
 	LastBatch int
-	// HistoryHash is optional, and is what GetHistoryHash gave for LastBatch, from the same
-	// records. It reveals a backup that has other batches or refusals under the same numbers.
-	HistoryHash string
+	// HistoryHash is what GetHistoryHash gave for LastBatch, from the same records. It reveals a backup that has
+	// other batches, refusals or key lists under the same numbers. A LastBatch above 0 needs either the hash,
+	// or the statement HasNoHistoryHash, which the journal records.
+	HistoryHash      string
+	HasNoHistoryHash bool
+	// UnbookedBatches states that the payment system has not booked these batches, and has discarded every copy
+	// and export of them. The ledger then omits their void and returned payouts for good, and returns the void ones.
+	// Without the statement, a call fails with ErrStoppedPayouts if a batch above LastBatch has such a payout.
+	UnbookedBatches []int
 	// Keys is optional, and is the bank's current key list. The run fails if the ledger has
 	// another one, as a backup from before SetKeys does.
 	Keys *KeyList
@@ -78,6 +84,8 @@ type Decision struct {
 	Batch int
 	// Reason is set for a rejection.
 	Reason error
+	// IsReturned is true if the payout was accepted earlier and has a return since, so that it is not paid.
+	IsReturned bool
 }
 
 // Result summarizes a call of Accept.
@@ -107,7 +115,7 @@ func (l *Ledger) Accept(ctx context.Context, receipts io.Reader, options AcceptO
 	defer a.closeLog()
 	a.rules = rules{bankName: l.bankName, keys: keys, voids: l.voids, correctAccounts: options.CorrectAccounts}
 	a.search = newReplacementSearch(a.logView)
-	if a.batch, err = newBatchWriter(l.getPendingPath(), l.getLastBatch()+1); err != nil {
+	if a.batch, err = l.startBatch(); err != nil {
 		return nil, err
 	}
 	err = receiptfile.InspectLines(ctx, a.verifier, receipts, a.inspectLine, a.decideLine)
@@ -145,10 +153,10 @@ func (l *Ledger) Accept(ctx context.Context, receipts io.Reader, options AcceptO
 
 // startRun makes sure that the ledger is current, and sets result.Batches and result.QuorumErr.
 func (l *Ledger) startRun(ctx context.Context, options *AcceptOptions, result *Result) (view *logView, err error) {
-	if result.Batches, err = l.ListBatches(options.LastBatch); err != nil {
+	if err := l.verifyBatches(options.LastBatch); err != nil {
 		return nil, err
 	}
-	if err := l.checkHistoryHash(options.LastBatch, options.HistoryHash); err != nil {
+	if err := l.recordLastBooked(options); err != nil {
 		return nil, err
 	}
 	if err := l.updateIndex(); err != nil {
@@ -158,7 +166,17 @@ func (l *Ledger) startRun(ctx context.Context, options *AcceptOptions, result *R
 	if state, result.QuorumErr, err = l.updateTrust(ctx, options); err != nil {
 		return nil, err
 	}
-	return l.openView(ctx, state, options.getLogOptions())
+	if view, err = l.openView(ctx, state, options.getLogOptions()); err != nil {
+		return nil, err
+	}
+	if err = view.omitStoppedPayouts(options, l.computePosition(state)); err == nil {
+		result.Batches, err = l.listBookableBatches(options.LastBatch)
+	}
+	if err != nil {
+		view.closeLog()
+		return nil, err
+	}
+	return view, nil
 }
 
 // acceptance is the state of one call of Accept.
@@ -226,6 +244,7 @@ func (a *acceptance) inspectLine(line *receiptfile.Line) inspection {
 		return result
 	case paid != nil:
 		result.Verdict, result.Batch, result.Reason = AcceptedEarlier, paid.batch, nil
+		result.IsReturned = a.ledger.isReturned(signed.RequestID)
 		return result
 	case err != nil || result.Reason != nil:
 		result.err = err
@@ -277,7 +296,7 @@ func (a *acceptance) decideLine(line *receiptfile.Line, result *inspection) erro
 	case result.Reason != nil:
 		a.result.RejectedCount++
 	case a.ledger.awaitsRefusals(result.payout):
-		return fmt.Errorf("line %d: the refusal of payout %q has not finished, so repeat each refusal of the lost ledger before this run",
+		return fmt.Errorf("line %d: the refusal of payout %q has not finished, so repeat each refusal that has stopped, and any of a lost ledger, before this run",
 			result.Line, slices.Min(slices.Collect(maps.Keys(a.ledger.hasPendingRefusal))))
 	case a.batch.Count == MaxBatchPayouts || a.batch.Size > maxBatchSize:
 		return fmt.Errorf("a batch holds at most %d payouts and 4 GiB; split the file", MaxBatchPayouts)
@@ -288,7 +307,7 @@ func (a *acceptance) decideLine(line *receiptfile.Line, result *inspection) erro
 		if err := a.search.addFamily(result.payout.getFirstID(), &line.Receipt); err != nil {
 			return err
 		}
-		if err := a.batch.writeLine(result.payout.record); err != nil {
+		if err := a.batch.writeLine(result.RequestID, result.payout.record); err != nil {
 			return err
 		}
 		a.addToBatch(result.key, result.RequestID)

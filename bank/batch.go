@@ -2,7 +2,6 @@ package bank
 
 import (
 	"bufio"
-	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -16,9 +15,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/receipt"
 )
 
 // A batch is written and synced under pendingName. The journal's record commits it,
@@ -38,6 +37,7 @@ const (
 )
 
 // Batch is a file with one payout record a line: see receipt.ParseRecord.
+// If the ledger omits some of its payouts, Path and PayoutCount describe a copy without them.
 type Batch struct {
 	Number      int
 	Path        string
@@ -54,10 +54,17 @@ type batchInfo struct {
 	// batch relied on a sole period. A journal of version 1 has neither.
 	SoleStart time.Time `json:"sole_start,omitzero"`
 	SoleTime  time.Time `json:"sole_time,omitzero"`
+	// PayoutSum covers the request IDs of the import and of all batches up to this one. Versions 1 and 2 lack it.
+	PayoutSum *idSum `json:"payout_sum,omitzero"`
 
 	// The remaining fields are derived from the journal. committedAt is by the local clock.
 	committedAt time.Time
 	historyHash string
+	// checkedVoids cover only omitted payouts of the batch.
+	checkedVoids governance.Voids
+	// earlierReturnCount is the length of journal.returnedIDs at the commit.
+	earlierReturnCount int
+	isOmitted          map[string]bool
 }
 
 func (l *Ledger) getBatchPath(ordinal int) string {
@@ -79,17 +86,28 @@ type batchWriter struct {
 	hash   hash.Hash
 }
 
-func newBatchWriter(path string, number int) (*batchWriter, error) {
+// newBatchWriter takes the PayoutSum of all earlier payouts.
+func newBatchWriter(path string, number int, earlierSum idSum) (*batchWriter, error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, durable.FileMode)
 	if err != nil {
 		return nil, err
 	}
-	w := &batchWriter{batchInfo: batchInfo{Number: number}, file: file, hash: sha256.New()}
+	w := &batchWriter{batchInfo: batchInfo{Number: number, PayoutSum: &earlierSum}, file: file, hash: sha256.New()}
 	w.buffer = bufio.NewWriterSize(io.MultiWriter(file, w.hash), fileBufferSize)
 	return w, nil
 }
 
-func (w *batchWriter) writeLine(line []byte) error {
+// startBatch returns the writer of the next batch.
+func (l *Ledger) startBatch() (*batchWriter, error) {
+	earlierSum, err := l.computePayoutSum()
+	if err != nil {
+		return nil, err
+	}
+	return newBatchWriter(l.getPendingPath(), l.getLastBatch()+1, earlierSum)
+}
+
+func (w *batchWriter) writeLine(requestID string, line []byte) error {
+	addID(w.PayoutSum, requestID)
 	w.Count++
 	w.Size += int64(len(line)) + 1
 	_, _ = w.buffer.Write(line) // WriteByte repeats its error.
@@ -121,7 +139,20 @@ func (l *Ledger) commitBatch(batch *batchWriter, change record) (Batch, error) {
 		l.err = fmt.Errorf("batch %d is committed, and the next run lists it: %w", batch.Number, err)
 		return Batch{}, l.err
 	}
-	return l.describeBatch(l.getLastOrdinal()), nil
+	return l.describeBatch(l.getLastOrdinal())
+}
+
+// commitEmptyBatch commits change with a batch. Once the payment system has booked that, no backup without change runs.
+func (l *Ledger) commitEmptyBatch(change record) (Batch, error) {
+	empty, err := l.startBatch()
+	if err != nil {
+		return Batch{}, err
+	}
+	if err := empty.syncFile(); err != nil {
+		empty.removeFile()
+		return Batch{}, err
+	}
+	return l.commitBatch(empty, change)
 }
 
 // publishBatch gives the last committed batch its name, unless it has it, and removes
@@ -205,15 +236,23 @@ func (b *batchInfo) scanFile(path string, visit func(line []byte, offset int64) 
 
 // ListBatches returns the batches above lastBatch, the last one that the payment
 // system has taken. It verifies their hashes, and those of the latest taken ones. It
-// fails with ErrDamaged if the ledger lacks lastBatch.
-func (l *Ledger) ListBatches(lastBatch int) (batches []Batch, err error) {
+// fails with ErrDamaged if the ledger lacks lastBatch, and with ErrStoppedPayouts if
+// one of the batches may have a payout that is void or returned.
+func (l *Ledger) ListBatches(lastBatch int) ([]Batch, error) {
+	if err := l.verifyBatches(lastBatch); err != nil {
+		return nil, err
+	}
+	return l.listBookableBatches(lastBatch)
+}
+
+func (l *Ledger) verifyBatches(lastBatch int) error {
 	switch {
 	case l.err != nil:
-		return nil, l.err
+		return l.err
 	case lastBatch < l.batches[0].Number:
-		return nil, fmt.Errorf("the last taken batch is %d, expected %d or more", lastBatch, l.batches[0].Number)
+		return fmt.Errorf("the last taken batch is %d, expected %d or more", lastBatch, l.batches[0].Number)
 	case lastBatch > l.getLastBatch():
-		return nil, newDamagedError("the payment system has taken batch %d, but the journal ends at batch %d", lastBatch, l.getLastBatch())
+		return newDamagedError("the payment system has taken batch %d, but the journal ends at batch %d", lastBatch, l.getLastBatch())
 	}
 	first := lastBatch - l.batches[0].Number + 1
 	for remainingSize := int64(recheckedSize); first > 0 && remainingSize >= l.batches[first-1].Size; first-- {
@@ -221,122 +260,33 @@ func (l *Ledger) ListBatches(lastBatch int) (batches []Batch, err error) {
 	}
 	for ordinal := first; ordinal < len(l.batches); ordinal++ {
 		if err := l.batches[ordinal].scanFile(l.getBatchPath(ordinal), nil); err != nil {
-			return nil, err
+			return err
 		}
-		if l.batches[ordinal].Number > lastBatch {
-			batches = append(batches, l.describeBatch(ordinal))
-		}
-	}
-	return batches, nil
-}
-
-// GetHistoryHash returns a hexadecimal SHA-256 of the import and of all batches and refusals up
-// to the batch with this number, or "" if this ledger has not written that batch.
-func (l *Ledger) GetHistoryHash(number int) string {
-	if ordinal := number - l.batches[0].Number; ordinal > 0 && ordinal < len(l.batches) {
-		return l.batches[ordinal].historyHash
-	}
-	return ""
-}
-
-// checkHistoryHash requires that ListBatches accepts number. The ledger has no hash of a batch
-// from before it began.
-func (l *Ledger) checkHistoryHash(number int, expected string) error {
-	if decoded, err := hex.DecodeString(expected); expected != "" && (err != nil || len(decoded) != sha256.Size) {
-		return fmt.Errorf("the history hash of the last taken batch is %.80q, expected 64 hexadecimal digits", expected)
-	}
-	if number == 0 && expected != "" {
-		return errors.New("a history hash is given, but the last taken batch is 0, which has none; pass the number of the batch that has this hash")
-	}
-	if actual := l.GetHistoryHash(number); expected != "" && actual != "" && !strings.EqualFold(expected, actual) {
-		return newDamagedError("the payment system's batch %d has another history hash than the journal's", number)
 	}
 	return nil
 }
 
-func (l *Ledger) describeBatch(ordinal int) Batch {
-	return Batch{Number: l.batches[ordinal].Number, Path: l.getBatchPath(ordinal), PayoutCount: l.batches[ordinal].Count}
-}
-
-// readLine returns the line at offset in a batch or in the import, without checking it.
-func (l *Ledger) readLine(ordinal int, offset int64) ([]byte, error) {
-	file, err := os.Open(l.getBatchPath(ordinal))
-	if err != nil {
-		return nil, classifyMissing(err)
-	}
-	defer file.Close()
-	line, err := bufio.NewReader(io.NewSectionReader(file, offset, maxLineSize)).ReadBytes('\n')
-	if err != nil && !errors.Is(err, io.EOF) {
+// listBookableBatches requires that verifyBatches accepts lastBatch.
+func (l *Ledger) listBookableBatches(lastBatch int) (batches []Batch, err error) {
+	firstOrdinal := lastBatch - l.batches[0].Number + 1
+	if err := l.checkBookable(firstOrdinal, l.getLastOrdinal()); err != nil {
 		return nil, err
 	}
-	return bytes.TrimSpace(line), nil
-}
-
-// readPayout returns the payout at a location of the index.
-func (l *Ledger) readPayout(at location) (receipt.Payout, error) {
-	line, err := l.readLine(at.getBatch(), at.getOffset())
-	if err != nil {
-		return receipt.Payout{}, err
-	}
-	// The ID is intact if the index has it at this location.
-	payout, _ := receipt.ParseRecord(line)
-	indexed, _, err := l.index.findLocation(computeKey(keyPayment, payout.RequestID))
-	if err == nil && indexed != at {
-		err = newDamagedError("%s is altered at offset %d", l.getBatchPath(at.getBatch()), at.getOffset())
-	}
-	return payout, err
-}
-
-func (l *Ledger) readRequestID(at location) (string, error) {
-	payout, err := l.readPayout(at)
-	return payout.RequestID, err
-}
-
-// updateIndex adds the batches that the index lacks.
-func (l *Ledger) updateIndex() error {
-	if l.err != nil {
-		return l.err
-	}
-	return l.index.addBatches(l.digests, func(ordinal int, addEntry func(indexEntry) error) error {
-		path := l.getBatchPath(ordinal)
-		return l.batches[ordinal].scanFile(path, func(line []byte, offset int64) error {
-			if ordinal == 0 {
-				return l.indexImportedLine(line, offset, addEntry)
-			}
-			payout, err := receipt.ParseRecord(line)
-			if err != nil {
-				return newDamagedError("%s at offset %d: %w", path, offset, err)
-			}
-			return indexAcceptedPayout(&payout, newLocation(ordinal, offset), addEntry)
-		})
-	})
-}
-
-func indexAcceptedPayout(payout *receipt.Payout, at location, addEntry func(indexEntry) error) error {
-	if err := errors.Join(addSpellings(addEntry, at, payout.RequestID, payout.Replaces), indexEndToEndID(payout, at, addEntry)); err != nil {
-		return err
-	}
-	if err := addEntry(indexEntry{computeKey(keyPayment, payout.RequestID), at}); err != nil || payout.Replaces == "" {
-		return err
-	}
-	return addEntry(indexEntry{computeKey(keyReplacement, payout.Replaces), at})
-}
-
-func (l *Ledger) indexImportedLine(line []byte, offset int64, addEntry func(indexEntry) error) error {
-	payout, isMessage := parseImportedMessage(line)
-	if !isMessage {
-		payout.RequestID = string(line)
-	}
-	if err := errors.Join(addSpellings(addEntry, location(offset), payout.RequestID), indexEndToEndID(&payout, importedMessageLocation, addEntry)); err != nil {
-		return err
-	}
-	if isMessage || offset >= l.bareIDSize {
-		return addEntry(indexEntry{computeKey(keyPayment, payout.RequestID), importedMessageLocation})
-	}
-	for _, variant := range listVariants(payout.RequestID) {
-		if err := addEntry(indexEntry{computeKey(keyVariant, variant), location(offset)}); err != nil {
-			return err
+	for ordinal := firstOrdinal; ordinal < len(l.batches); ordinal++ {
+		batch, err := l.describeBatch(ordinal)
+		if err != nil {
+			return nil, err
 		}
+		batches = append(batches, batch)
 	}
-	return addEntry(indexEntry{computeKey(keyPayment, line), bareIDLocation})
+	return batches, nil
+}
+
+func (l *Ledger) describeBatch(ordinal int) (batch Batch, err error) {
+	info := &l.batches[ordinal]
+	batch = Batch{Number: info.Number, Path: l.getBatchPath(ordinal), PayoutCount: info.Count - len(info.isOmitted)}
+	if len(info.isOmitted) > 0 {
+		batch.Path, err = l.writeReducedBatch(ordinal)
+	}
+	return batch, err
 }

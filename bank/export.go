@@ -35,6 +35,9 @@ func selectEndToEndID(payout *receipt.Payout, exportID string) string {
 
 // ExportBatch writes a batch as an ISO 20022 pain.001.001.09 document, which has the same bytes
 // each time. It writes nothing if the batch is damaged, or has a payout without a scheme.
+//
+// It leaves out the payouts of ListOmittedPayouts. Until a run has stated that the batch is booked,
+// it fails with ErrStoppedPayouts if the ledger knows that another may be void or returned.
 func (l *Ledger) ExportBatch(output io.Writer, number int) error {
 	if l.err != nil {
 		return l.err
@@ -43,23 +46,24 @@ func (l *Ledger) ExportBatch(output io.Writer, number int) error {
 	if ordinal < 1 || ordinal > l.getLastOrdinal() {
 		return fmt.Errorf("this ledger has not written batch %d; its batches follow %d and end with %d", number, l.batches[0].Number, l.getLastBatch())
 	}
-	batch, path := &l.batches[ordinal], l.getBatchPath(ordinal)
+	if number > l.lastBooked {
+		if err := l.checkBookable(ordinal, ordinal); err != nil {
+			return err
+		}
+	}
+	batch := &l.batches[ordinal]
 	return iso20022.WriteInitiation(output, &iso20022.Initiation{
 		MessageID: fmt.Sprintf("%d-%s", number, strings.ToUpper(batch.historyHash[:14])),
 		CreatedAt: batch.committedAt,
 		Bank:      l.bankName,
 		VisitPayouts: func(visit func(*receipt.Payout, string) error) error {
-			return batch.scanFile(path, func(line []byte, offset int64) error {
-				payout, err := receipt.ParseRecord(line)
-				if err != nil {
-					return newDamagedError("%s at offset %d: %w", path, offset, err)
-				}
+			return l.scanBookablePayouts(ordinal, func(payout *receipt.Payout, _ []byte, offset int64) error {
 				if payout.Scheme == "" {
-					return fmt.Errorf("request_id %q has no scheme and no debtor's account, which pain.001 needs; book %s instead", payout.RequestID, path)
+					return fmt.Errorf("request_id %q has no scheme and no debtor's account, which pain.001 needs; book the file that `custody bank accept` lists instead", payout.RequestID)
 				}
 				exportID := l.formatExportID(payout.RequestID, newLocation(ordinal, offset))
-				payout.EndToEndID = selectEndToEndID(&payout, exportID)
-				return visit(&payout, exportID)
+				payout.EndToEndID = selectEndToEndID(payout, exportID)
+				return visit(payout, exportID)
 			})
 		},
 	})

@@ -48,7 +48,7 @@ func (v *logView) findPayment(requestID string, loggedAt time.Time) (*payment, e
 		return paid, err
 	}
 	// A return that the index lacks is that of a variant in the import.
-	if _, isReturned := v.ledger.returnedAt[requestID]; isReturned {
+	if v.ledger.isReturned(requestID) {
 		return &payment{requestID: requestID, isBareID: true}, nil
 	}
 	line, isUncertain, err := v.findImportedLine(requestID, loggedAt)
@@ -111,25 +111,33 @@ func (v *logView) findPaidMembers(payout *loggedPayout) ([]*payment, error) {
 	return slices.Concat(members, spellings, firstSpellings), err
 }
 
-// findPaidReplacements returns the latest accepted replacement of each spelling of firstID, and the
-// imported ones. Each other replacement was returned before a later one was accepted.
-func (v *logView) findPaidReplacements(firstID string) (members []*payment, err error) {
-	spellings, err := v.ledger.listOtherSpellings(firstID)
+// findBatchedReplacements returns the latest accepted replacement of each spelling of firstID.
+// Each other one was returned before a later one was accepted.
+func (l *Ledger) findBatchedReplacements(firstID string) (members []*payment, err error) {
+	spellings, err := l.listOtherSpellings(firstID)
 	if err != nil {
 		return nil, err
 	}
 	for _, spelling := range append(spellings, firstID) {
-		at, isPaid, err := v.ledger.index.findLocation(computeKey(keyReplacement, spelling))
+		at, isPaid, err := l.index.findLocation(computeKey(keyReplacement, spelling))
 		if err != nil {
 			return nil, err
 		} else if !isPaid {
 			continue
 		}
-		memberID, err := v.ledger.readRequestID(at)
+		memberID, err := l.readRequestID(at)
 		if err != nil {
 			return nil, err
 		}
-		members = append(members, &payment{requestID: memberID, batch: v.ledger.getBatchNumber(at.getBatch())})
+		members = append(members, &payment{requestID: memberID, batch: l.getBatchNumber(at.getBatch())})
+	}
+	return members, nil
+}
+
+// findPaidReplacements adds the imported replacements to findBatchedReplacements.
+func (v *logView) findPaidReplacements(firstID string) (members []*payment, err error) {
+	if members, err = v.ledger.findBatchedReplacements(firstID); err != nil {
+		return nil, err
 	}
 	for _, memberID := range v.ledger.importedReplacements[getFamilyKey(firstID)] {
 		// The import may have only a variant of the member, which the rejection must then say.
@@ -163,9 +171,6 @@ func (v *logView) checkLineFamily(payout *loggedPayout, replaced *receipt.Receip
 // checkFamily returns the reason to reject payout that its family's earlier payments, returns
 // and refusal give. payout itself is not paid.
 func (v *logView) checkFamily(payout *loggedPayout) (reason, err error) {
-	if v.ledger.isRefused[payout.getFamilyKey()] {
-		return fmt.Errorf("this bank has refused payout %q and its replacements, and never pays one", payout.getFirstID()), nil
-	}
 	members, err := v.findPaidMembers(payout)
 	if err != nil {
 		return nil, err
@@ -173,8 +178,12 @@ func (v *logView) checkFamily(payout *loggedPayout) (reason, err error) {
 	if reason := v.ledger.checkReturned(members); reason != nil {
 		return reason, nil
 	}
+	// A paid member comes first, because an earlier version can have paid one spelling of a UUID and refused another.
+	if refusedID := v.ledger.refusedIDs[payout.getFamilyKey()]; refusedID != "" {
+		return fmt.Errorf("this bank has refused payout %q and its replacements, and never pays one", refusedID), nil
+	}
 	// A refused payout can name a replacement in `replaces`.
-	if v.ledger.isRefused[getFamilyKey(payout.RequestID)] {
+	if v.ledger.isRefused(getFamilyKey(payout.RequestID)) {
 		return fmt.Errorf("this bank has refused request_id %q, but not its first payout %q, which needs another replacement", payout.RequestID, payout.Replaces), nil
 	}
 	for _, member := range members {
@@ -190,7 +199,7 @@ func (v *logView) checkFamily(payout *loggedPayout) (reason, err error) {
 func (j *journal) checkReturned(members []*payment) error {
 	var reasons []string
 	for _, member := range members {
-		if _, isReturned := j.returnedAt[member.requestID]; !isReturned {
+		if !j.isReturned(member.requestID) {
 			if reason := member.newFamilyError().Error(); !slices.Contains(reasons, reason) {
 				reasons = append(reasons, reason)
 			}

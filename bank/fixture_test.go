@@ -42,6 +42,8 @@ type service struct {
 	hidesNamespaces bool
 	// signsNoHeads makes the answer of each party to FetchSignedHeads invalid.
 	signsNoHeads bool
+	// hasOldRequests means that the log began before block version 5.
+	hasOldRequests bool
 	// leaves holds the hashes of entries.
 	leaves  [][32]byte
 	entries []logclient.ChainEntry
@@ -180,6 +182,10 @@ func (s *service) WalkChain(_ context.Context, chain logclient.ChainRange, visit
 
 func (*service) Close() {}
 
+func (s *service) hasEarlyRequests(context.Context, receipt.Checkpoint) (bool, error) {
+	return s.hasOldRequests, nil
+}
+
 // testBank opens its ledger for each operation, as the commands do.
 type testBank struct {
 	*service
@@ -195,8 +201,11 @@ func (b *testBank) useLedgerWithClock(offset time.Duration, use func(*Ledger) er
 	})
 }
 
+// parseKeys states that there is no other bank.
 func parseKeys(text string) *KeyList {
-	return assert.RequireValue(ParseKeyList(strings.NewReader(text)))
+	keys := assert.RequireValue(ParseKeyList(strings.NewReader(text)))
+	keys.HasNoOtherBanks = true
+	return keys
 }
 
 func (s *service) createBank(t testing.TB, name, keys string, paidIDs ...string) *testBank {
@@ -236,11 +245,26 @@ func formatReceipts(receipts ...*receipt.Receipt) (text []byte) {
 	return text
 }
 
+// allBooked is a last batch that stands for the ledger's own.
+const allBooked = -1
+
+// addHistory returns options for a payment system that has the ledger's own history up to options.LastBatch.
+func addHistory(ledger *Ledger, options AcceptOptions) AcceptOptions {
+	if options.LastBatch == allBooked {
+		options.LastBatch = ledger.GetLastBatch()
+	}
+	if options.HistoryHash == "" {
+		options.HistoryHash = ledger.GetHistoryHash(options.LastBatch)
+		options.HasNoHistoryHash = options.HistoryHash == ""
+	}
+	return options
+}
+
 func (b *testBank) acceptFile(lastBatch int, text []byte) (decisions []Decision, result *Result, err error) {
 	err = b.useLedger(func(ledger *Ledger) (err error) {
-		result, err = ledger.Accept(context.Background(), bytes.NewReader(text), AcceptOptions{
+		result, err = ledger.Accept(context.Background(), bytes.NewReader(text), addHistory(ledger, AcceptOptions{
 			LastBatch: lastBatch, ReportDecision: func(decision Decision) { decisions = append(decisions, decision) },
-		})
+		}))
 		return err
 	})
 	return decisions, result, err
@@ -262,7 +286,7 @@ func describeOutcome(decision Decision) string {
 
 func (b *testBank) checkOutcomes(receipts []*receipt.Receipt, expected ...string) {
 	b.t.Helper()
-	decisions, _, err := b.acceptFile(0, formatReceipts(receipts...))
+	decisions, _, err := b.acceptFile(allBooked, formatReceipts(receipts...))
 	if err != nil || len(decisions) != len(expected) {
 		b.t.Fatalf("decisions are %+v and the error is %v, expected %q", decisions, err, expected)
 	}
@@ -298,7 +322,7 @@ func (b *testBank) returnWithOptions(clockOffset time.Duration, options ReturnOp
 
 func (b *testBank) recordRefusals(lastBatch int, receipts ...*receipt.Receipt) (batches []Batch, err error) {
 	err = b.useLedger(func(ledger *Ledger) (err error) {
-		_, batches, err = ledger.RecordRefusals(context.Background(), bytes.NewReader(formatReceipts(receipts...)), AcceptOptions{LastBatch: lastBatch})
+		_, batches, err = ledger.RecordRefusals(context.Background(), bytes.NewReader(formatReceipts(receipts...)), addHistory(ledger, AcceptOptions{LastBatch: lastBatch}))
 		return err
 	})
 	return batches, err

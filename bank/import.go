@@ -3,6 +3,8 @@ package bank
 import (
 	"bytes"
 	"cmp"
+	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -81,11 +83,11 @@ type importer struct {
 }
 
 // writeImport stores the payouts of config.Paid and config.Booked, and returns the record
-// that commits them.
-func (l *Ledger) writeImport(config *Config) (record, error) {
+// that commits them with the key list and the refusals. historyHash is nil if there is none to verify.
+func (l *Ledger) writeImport(config *Config, historyHash []byte) (record, error) {
 	// Either input may be the import of a lost ledger in this directory.
 	// The ledger is locked, so one temporary name suffices, and kills cannot accumulate files.
-	file, err := newBatchWriter(filepath.Join(l.directory, ".tmp-import"), config.LastBatch)
+	file, err := newBatchWriter(filepath.Join(l.directory, ".tmp-import"), config.LastBatch, idSum{})
 	if err != nil {
 		return record{}, err
 	}
@@ -104,7 +106,38 @@ func (l *Ledger) writeImport(config *Config) (record, error) {
 	if err := w.syncFile(); err != nil {
 		return record{}, err
 	}
-	return record{Batch: &w.batchInfo, BareIDSize: &w.bareIDSize, Replacements: w.replacements, SoleKeys: slices.Sorted(maps.Keys(w.soleKeys))}, l.publishImport(file)
+	first := config.Keys.buildRecord()
+	first.Batch, first.BareIDSize, first.Replacements, first.SoleKeys = &w.batchInfo, &w.bareIDSize, w.replacements, slices.Sorted(maps.Keys(w.soleKeys))
+	first.HasChangedKeys, first.HasNoRefusals, first.HasNoHistoryHash = config.HasChangedKeys, config.HasNoRefusals, config.HasNoHistoryHash
+	if config.Refused != nil {
+		if first.Refused, err = readRefusedIDs(config.Refused, config.Policy); err != nil {
+			return record{}, fmt.Errorf("import the refusals: %w", err)
+		}
+	}
+	if historyHash != nil {
+		if err := verifyImport(&first, historyHash); err != nil {
+			return record{}, err
+		}
+		first.HistoryHash = hex.EncodeToString(historyHash)
+	}
+	return first, l.publishImport(file)
+}
+
+// readRefusedIDs returns the ID of the first payout of each receipt's family. A receipt need not
+// verify, since it can be of a later epoch than policy, and a refusal pays nothing.
+func readRefusedIDs(input io.Reader, policy *receipt.Policy) (firstIDs []string, err error) {
+	err = receiptfile.VerifyLines(context.Background(), receipt.NewVerifier(policy), input, func(line *receiptfile.Line) error {
+		if line.Cancellation != nil || line.Receipt.RequestID == "" || len(line.Receipt.Message) == 0 {
+			return fmt.Errorf("line %d is not a receipt as `custody bank refuse` takes it", line.Number)
+		}
+		payout, _ := line.Receipt.ParsePayout() // An opaque message replaces nothing.
+		firstIDs = append(firstIDs, cmp.Or(payout.Replaces, line.Receipt.RequestID))
+		return nil
+	})
+	if err == nil && len(firstIDs) == 0 {
+		err = errors.New("the file is empty; if the bank has refused nothing, state that with --no-refusals")
+	}
+	return slices.Compact(slices.Sorted(slices.Values(firstIDs))), err
 }
 
 func (w *importer) copyPaidLines(config *Config) error {
@@ -132,8 +165,8 @@ func (w *importer) checkFamilies(paidPath string) error {
 	for _, firstID := range slices.Sorted(maps.Keys(source.importedReplacements)) {
 		for _, requestID := range source.importedReplacements[firstID] {
 			if !slices.Contains(imported.importedReplacements[firstID], requestID) {
-				return fmt.Errorf("%s does not say that %q replaces %q, which would be paid again; pass that ledger's own --paid file, or a copy of this one with the message of each payout "+
-					"under \"replacements\" in its journal", paidPath, requestID, firstID)
+				return fmt.Errorf("%s does not say that %q replaces %q, which would be paid again; pass that ledger's own --paid file, or a copy of this one in which the message of each payout "+
+					"under \"replacements\" in its journal replaces its ID", paidPath, requestID, firstID)
 			}
 		}
 	}
@@ -161,25 +194,26 @@ func (w *importer) importPayout(payout *receipt.Payout, message []byte) error {
 	if payout.Replaces != "" {
 		w.replacements[payout.Replaces] = append(w.replacements[payout.Replaces], payout.RequestID)
 	} else if !hasOwnEndToEndID(payout) {
-		return w.writeLine([]byte(payout.RequestID))
+		return w.writeLine(payout.RequestID, []byte(payout.RequestID))
 	}
-	return w.writeLine(message)
+	return w.writeLine(payout.RequestID, message)
 }
 
-// parseImportedMessage returns false if line, of the import, is a request ID. An ID can be a
-// payout message too, but the import has only those of replacements, which are longer than any ID.
-func parseImportedMessage(line []byte) (payout receipt.Payout, isMessage bool) {
-	if len(line) <= protocol.MaxRequestIDSize {
-		return payout, false
+// parseImportedLine sets only the RequestID of payout if line, of the import, is a request ID. An ID can be a
+// payout message too, but the messages that the import keeps are longer than any ID.
+func parseImportedLine(line []byte) (payout receipt.Payout, isMessage bool) {
+	if len(line) > protocol.MaxRequestIDSize {
+		if payout, err := receipt.ParseRecord(line); err == nil {
+			return payout, true
+		}
 	}
-	payout, err := receipt.ParseRecord(line)
-	return payout, err == nil
+	return receipt.Payout{RequestID: string(line)}, false
 }
 
 // scanBareIDs calls visit with each line of the import that may have been given as a request ID.
 func (l *Ledger) scanBareIDs(visit func(line []byte) error) error {
 	return l.batches[0].scanFile(l.getBatchPath(0), func(line []byte, offset int64) error {
-		if _, isMessage := parseImportedMessage(line); isMessage || offset >= l.bareIDSize {
+		if _, isMessage := parseImportedLine(line); isMessage || offset >= l.bareIDSize {
 			return nil
 		}
 		return visit(line)
@@ -226,7 +260,7 @@ func (w *importer) copyRequestIDs(input io.Reader, hasVerbatimIDs bool) error {
 		if idErr != nil {
 			return idErr
 		}
-		err := w.writeLine(line)
+		err := w.writeLine(string(line), line)
 		w.bareIDSize = w.Size
 		return err
 	}

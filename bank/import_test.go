@@ -153,7 +153,7 @@ func TestCreateKeepsImportOfLostLedger(t *testing.T) {
 	importOwnFile := func(booked io.Reader, lastBatch int) error {
 		paid := assert.RequireValue(os.Open(path))
 		defer paid.Close()
-		return b.createFromConfig(&Config{Bank: ownBank, Policy: b.Policy, Keys: parseKeys(ownKeys), Paid: paid, Booked: booked, LastBatch: lastBatch})
+		return b.createFromConfig(&Config{Bank: ownBank, Policy: b.Policy, Keys: parseKeys(ownKeys), Paid: paid, Booked: booked, LastBatch: lastBatch, HasNoHistoryHash: true, HasNoRefusals: true})
 	}
 	assert.CheckErrorText(t, b.createLedger(ownBank, ownKeys), "move it out")
 	assert.CheckErrorText(t, b.createLedger(ownBank, ownKeys, `"a"`), "has quotes")
@@ -238,6 +238,7 @@ func (s *service) createSuccessor(t *testing.T, paidText string, booked ...*rece
 	}
 	assert.RequireNoError(t, b.createFromConfig(&Config{
 		Bank: ownBank, Policy: b.Policy, Keys: parseKeys(ownKeys), Paid: strings.NewReader(paidText), Booked: strings.NewReader(bookedText), LastBatch: 1,
+		HasNoHistoryHash: true, HasNoRefusals: true,
 	}))
 	return b
 }

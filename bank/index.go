@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -29,18 +30,15 @@ const (
 const (
 	// keyPayment leads from a request ID to its payout.
 	keyPayment = iota
-	// keyReplacement leads from a first payout's ID to its latest accepted replacement.
+	// keyReplacement leads from a first payout's ID to its accepted replacements.
 	keyReplacement
-	// keyVariant leads from a result of listVariants to the offset of its line in the import.
-	// Its location is that offset alone.
+	// keyVariant leads from a result of listVariants to its lines in the import.
 	keyVariant
-	// keySpelling leads from the canonical form of a UUID to the latest line that has another
-	// spelling of it, as its request ID or in `replaces`. In the import its location is an offset too.
+	// keySpelling leads from the canonical form of a UUID to the lines that have another
+	// spelling of it, as their request ID or in `replaces`.
 	keySpelling
-	// keyLastEndToEndID leads from an end_to_end_id to the latest payout that has it, and keyFirstEndToEndID
-	// to the earliest. The index keeps a key's largest location, so the latter stores its complement.
-	keyLastEndToEndID
-	keyFirstEndToEndID
+	// keyTransfer leads from a beneficiary's account and an amount to the payouts of the batches that have both.
+	keyTransfer
 )
 
 // indexKey is 128 bits of the SHA-256 of a kind and a request ID. A collision could
@@ -67,20 +65,39 @@ func compareKeys(a, b indexKey) int {
 	return cmp.Compare(a.low, b.low)
 }
 
-// location is a batch's ordinal and the offset of a line. Later payouts have larger
-// locations, and imported ones have one of the two constants.
+// location identifies a line. For the import, which has no limit of size, it is the offset. For a batch it is
+// batchFlag, the ordinal and a 32-bit offset, so later lines have larger locations.
 type location uint64
 
+const batchFlag location = 1 << 63
+
+// The keyPayment of an imported payout has one of these in place of its offset.
 const (
 	bareIDLocation location = iota
 	importedMessageLocation
 )
 
-func newLocation(batch int, offset int64) location { return location(batch)<<32 | location(offset) }
+func newLocation(ordinal int, offset int64) location {
+	if ordinal == 0 {
+		return location(offset)
+	}
+	return batchFlag | location(ordinal)<<32 | location(offset)
+}
 
-func (l location) getBatch() int { return int(l >> 32) }
+// getBatch returns the ordinal, which is 0 for the import.
+func (l location) getBatch() int {
+	if l < batchFlag {
+		return 0
+	}
+	return int((l - batchFlag) >> 32)
+}
 
-func (l location) getOffset() int64 { return int64(uint32(l)) }
+func (l location) getOffset() int64 {
+	if l < batchFlag {
+		return int64(l)
+	}
+	return int64(uint32(l))
+}
 
 type indexEntry struct {
 	key indexKey
@@ -107,9 +124,11 @@ type index struct {
 
 const (
 	// runNamePrefix hides a run from a program that knows only an earlier version, which then rebuilds the index.
-	runNamePrefix = "v3-"
+	runNamePrefix = "v4-"
 	runNameFormat = "%d-%d-%x.run"
 )
+
+var runVersionSyntax = regexp.MustCompile(`^v\d+-`)
 
 // openRuns opens the longest intact runs that match digests, and removes all other files.
 func (x *index) openRuns(digests []digest) error {
@@ -123,14 +142,13 @@ func (x *index) openRuns(digests []digest) error {
 	var candidates []runRange
 	for _, file := range files {
 		var parsed runRange
-		name, isCurrentVersion := strings.CutPrefix(file.Name(), runNamePrefix)
-		if _, err := fmt.Sscanf(strings.TrimPrefix(name, "v2-"), runNameFormat, &parsed.first, &parsed.last, new([]byte)); err != nil || parsed.last < parsed.first || parsed.first < 0 {
+		if _, err := fmt.Sscanf(runVersionSyntax.ReplaceAllString(file.Name(), ""), runNameFormat, &parsed.first, &parsed.last, new([]byte)); err != nil || parsed.last < parsed.first || parsed.first < 0 {
 			continue
 		}
 		if parsed.last >= len(digests) {
 			return newDamagedError("the index has batch %d of this ledger, but the journal has only %d", parsed.last, len(digests)-1)
 		}
-		if isCurrentVersion {
+		if strings.HasPrefix(file.Name(), runNamePrefix) {
 			parsed.digest = digests[parsed.last]
 			candidates = append(candidates, parsed)
 		}
@@ -173,14 +191,32 @@ func (x *index) closeRuns() {
 	x.runs = nil
 }
 
-// findLocation returns the latest location of key.
-func (x *index) findLocation(key indexKey) (at location, found bool, err error) {
+// visitLocations calls visit with the locations of key, the latest first, until it returns false.
+func (x *index) visitLocations(key indexKey, visit func(location) bool) error {
 	for _, source := range slices.Backward(x.runs) {
-		if at, found, err = source.findLocation(key); found || err != nil {
-			break
+		if isStopped, err := source.visitLocations(key, visit); isStopped || err != nil {
+			return err
 		}
 	}
+	return nil
+}
+
+// findLocation returns the latest location of key.
+func (x *index) findLocation(key indexKey) (at location, found bool, err error) {
+	err = x.visitLocations(key, func(latest location) bool {
+		at, found = latest, true
+		return false
+	})
 	return at, found, err
+}
+
+// listLocations returns all locations of key, the latest first.
+func (x *index) listLocations(key indexKey) (locations []location, err error) {
+	err = x.visitLocations(key, func(at location) bool {
+		locations = append(locations, at)
+		return true
+	})
+	return locations, err
 }
 
 // discardIfCorrupt removes the index if err reports its corruption, so that the next

@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -22,10 +20,7 @@ const journalName = "journal"
 
 // The journal is JSON Lines between a file header and a checksum. Each commit
 // replaces the whole file, so it has no torn tail that a truncation could pass for.
-var journalFormat = durable.Format{Magic: "CSTDBANK", Version: 2}
-
-// journalFormatV1 has a subset of the fields, so it is read as it is.
-var journalFormatV1 = durable.Format{Magic: journalFormat.Magic, Version: 1}
+var journalFormat = durable.Format{Magic: "CSTDBANK", Version: 3}
 
 // record is one line of the journal. Each field that is set is a change.
 type record struct {
@@ -36,8 +31,26 @@ type record struct {
 	Keys   string           `json:"keys,omitzero"`
 	Voids  governance.Voids `json:"voids,omitzero"`
 	// KeysPath accompanies Keys, and is KeyList.Path.
-	KeysPath string     `json:"keys_path,omitzero"`
-	Batch    *batchInfo `json:"batch,omitzero"`
+	KeysPath string `json:"keys_path,omitzero"`
+	// OtherKeys and HasNoOtherBanks accompany Keys. They are the SHA-256 of the text of each of
+	// KeyList.OtherLists, and KeyList.HasNoOtherBanks.
+	OtherKeys       []string   `json:"other_keys,omitempty"`
+	HasNoOtherBanks bool       `json:"no_other_banks,omitzero"`
+	Batch           *batchInfo `json:"batch,omitzero"`
+	// HistoryHash accompanies batch 0 of a successor, and is the verified Config.HistoryHash.
+	// HasChangedKeys and HasNoRefusals are the statements of Config.
+	HistoryHash    string `json:"history_hash,omitzero"`
+	HasChangedKeys bool   `json:"keys_changed,omitzero"`
+	HasNoRefusals  bool   `json:"no_refusals,omitzero"`
+	// LastBooked is a batch that the bank has stated to be booked. HasNoHistoryHash means that it gave no hash of it.
+	LastBooked       int  `json:"last_booked,omitzero"`
+	HasNoHistoryHash bool `json:"no_history_hash,omitzero"`
+	// Omitted follows the statement that its batch is unbooked. It also returns each payout that has no return.
+	Omitted *omission `json:"omitted,omitzero"`
+	// VoidsChecked is a batch that omits every payout that the present voids cover.
+	VoidsChecked int `json:"voids_checked,omitzero"`
+	// HasNoEarlyRequests means that the log has no request from before block version 5.
+	HasNoEarlyRequests bool `json:"no_early_requests,omitzero"`
 	// Replacements maps a first payout's ID to those of its imported replacements. It accompanies
 	// batch 0, or adds those that were imported as IDs and whose receipts a run has seen.
 	Replacements map[string][]string `json:"replacements,omitempty"`
@@ -50,11 +63,11 @@ type record struct {
 	HasNoUnknownReplacements bool `json:"no_unknown_replacements,omitzero"`
 	// Returned is the request ID of a returned payout.
 	Returned string `json:"returned,omitzero"`
-	// Position accompanies Returned. Version 1 has only Time.
+	// Position accompanies Returned and Omitted. Version 1 has only Time.
 	Position *logPosition `json:"position,omitzero"`
 	// Refused holds the first payouts' IDs of the families that are never paid.
 	Refused []string `json:"refused,omitempty"`
-	// PendingRefusals is Refused of a successor's run that stopped at an imported ID. Each is pending until
+	// PendingRefusals is Refused of a run that stopped at an imported ID. Each is pending until
 	// it is in Refused, or in FailedRefusals, whose families have a paid member.
 	PendingRefusals []string `json:"pending_refusals,omitempty"`
 	FailedRefusals  []string `json:"failed_refusals,omitempty"`
@@ -75,15 +88,25 @@ type journal struct {
 	// is the last batch of the ledger that this one succeeds, or 0, and the others count on.
 	batches []batchInfo
 	// digests[n] covers the batches up to ordinal n.
-	digests                      []digest
-	returnedAt                   map[string]logPosition
-	isRefused, hasPendingRefusal map[familyKey]bool
+	digests    []digest
+	returnedAt map[string]logPosition
+	// returnedIDs has the keys of returnedAt in the order of the journal.
+	returnedIDs []string
+	// refusedIDs has the spelling in which each family was refused, and refusalSum covers its keys.
+	refusedIDs        map[familyKey]string
+	refusalSum        idSum
+	hasPendingRefusal map[familyKey]bool
+	// keysHash is the hexadecimal SHA-256 of keysText.
+	keysHash           string
+	lastBooked         int
+	hasVerifiedImport  bool
+	hasNoEarlyRequests bool
 	// importedReplacements is record.Replacements. Their order of payment is unknown.
 	importedReplacements     map[familyKey][]string
 	importedSoleKeys         []string
 	bareIDSize               int64
 	hasNoUnknownReplacements bool
-	// firstCheckedAt is the time of the first batch with no record.WithoutQuorum since the previous one, or zero.
+	// firstCheckedAt is the time of the first batch that a run wrote with no record.WithoutQuorum since the previous one, or zero.
 	firstCheckedAt    time.Time
 	hasQuorumOverride bool
 }
@@ -104,7 +127,7 @@ func (j *journal) applyRecord(next *record) {
 	j.bankName = cmp.Or(next.Bank, j.bankName)
 	j.policyText = cmp.Or(next.Policy, j.policyText)
 	if next.Keys != "" {
-		j.keysText, j.keysPath = next.Keys, next.KeysPath
+		j.keysText, j.keysPath, j.keysHash = next.Keys, next.KeysPath, hashKeysText(next.Keys)
 	}
 	j.provenNamespaces = append(j.provenNamespaces, next.Namespaces...)
 	if next.Voids != nil {
@@ -116,11 +139,22 @@ func (j *journal) applyRecord(next *record) {
 	}
 	j.hasNoUnknownReplacements = j.hasNoUnknownReplacements || next.HasNoUnknownReplacements
 	j.hasQuorumOverride = j.hasQuorumOverride || next.WithoutQuorum != ""
+	j.hasNoEarlyRequests = j.hasNoEarlyRequests || next.HasNoEarlyRequests
+	j.lastBooked = max(j.lastBooked, next.LastBooked)
 	if next.Returned != "" {
-		j.returnedAt[next.Returned] = *cmp.Or(next.Position, &logPosition{Time: next.Time})
+		j.addReturn(next.Returned, next)
+	}
+	if next.Omitted != nil {
+		j.addOmission(next)
+	}
+	if next.VoidsChecked != 0 {
+		j.batches[next.VoidsChecked-j.batches[0].Number].checkedVoids = j.voids
 	}
 	for _, firstID := range next.Refused {
-		j.isRefused[getFamilyKey(firstID)] = true
+		if family := getFamilyKey(firstID); !j.isRefused(family) {
+			j.refusedIDs[family] = firstID
+			addID(&j.refusalSum, string(family))
+		}
 	}
 	for _, firstID := range slices.Concat(next.Refused, next.FailedRefusals) {
 		delete(j.hasPendingRefusal, getFamilyKey(firstID))
@@ -129,29 +163,61 @@ func (j *journal) applyRecord(next *record) {
 		j.hasPendingRefusal[getFamilyKey(firstID)] = true
 	}
 	if next.Batch != nil {
-		var previous digest
-		batch := *next.Batch
-		if len(j.digests) > 0 {
-			previous, batch.historyHash = j.digests[len(j.digests)-1], j.batches[j.getLastOrdinal()].historyHash
-		} else {
-			j.importedSoleKeys, j.bareIDSize = next.SoleKeys, *cmp.Or(next.BareIDSize, &batch.Size)
-		}
-		// A request ID has no line feed.
-		history := append([]string{batch.historyHash, strconv.Itoa(batch.Number), batch.SHA256}, next.Refused...)
-		batch.historyHash, batch.committedAt = fmt.Sprintf("%x", sha256.Sum256([]byte(strings.Join(history, "\n")))), next.Time
-		if len(j.batches) > 0 && !j.hasQuorumOverride && j.firstCheckedAt.IsZero() {
-			j.firstCheckedAt = next.Time
-		}
-		j.batches, j.hasQuorumOverride = append(j.batches, batch), false
-		j.digests = append(j.digests, sha256.Sum256(append(previous[:], next.Batch.SHA256...)))
+		j.addBatch(next)
 	}
 }
 
+func (j *journal) isRefused(family familyKey) bool { return j.refusedIDs[family] != "" }
+
+func (j *journal) isReturned(requestID string) bool {
+	_, isReturned := j.returnedAt[requestID]
+	return isReturned
+}
+
+func (j *journal) addReturn(requestID string, source *record) {
+	j.returnedAt[requestID] = *cmp.Or(source.Position, &logPosition{Time: source.Time})
+	j.returnedIDs = append(j.returnedIDs, requestID)
+}
+
+func (j *journal) addOmission(next *record) {
+	batch := &j.batches[next.Omitted.Batch-j.batches[0].Number]
+	if batch.isOmitted == nil {
+		batch.isOmitted = map[string]bool{}
+	}
+	for _, requestID := range next.Omitted.RequestIDs {
+		batch.isOmitted[requestID] = true
+		if !j.isReturned(requestID) {
+			j.addReturn(requestID, next)
+		}
+	}
+}
+
+func (j *journal) addBatch(next *record) {
+	var previous digest
+	var previousHash string
+	batch := *next.Batch
+	if len(j.batches) > 0 {
+		previous, previousHash = j.digests[len(j.digests)-1], j.batches[j.getLastOrdinal()].historyHash
+	} else {
+		j.importedSoleKeys, j.bareIDSize = next.SoleKeys, *cmp.Or(next.BareIDSize, &batch.Size)
+		j.lastBooked, j.hasVerifiedImport = batch.Number, next.HistoryHash != ""
+	}
+	batch.historyHash = cmp.Or(next.HistoryHash, j.computeHistoryHash(previousHash, &batch, next.Refused))
+	batch.committedAt, batch.checkedVoids, batch.earlierReturnCount = next.Time, j.voids, len(j.returnedIDs)
+	if len(j.batches) > 0 && !j.hasQuorumOverride && j.firstCheckedAt.IsZero() && next.Keys == "" {
+		j.firstCheckedAt = next.Time
+	}
+	j.batches, j.hasQuorumOverride = append(j.batches, batch), false
+	j.digests = append(j.digests, sha256.Sum256(append(previous[:], next.Batch.SHA256...)))
+}
+
+// readJournal reads an earlier version as it is, since that has a subset of the fields.
 func (l *Ledger) readJournal() (err error) {
 	path := filepath.Join(l.directory, journalName)
-	l.text, err = durable.ReadDocument(path, journalFormatV1)
-	if errors.Is(err, durable.ErrUnsupportedVersion) {
-		l.text, err = durable.ReadDocument(path, journalFormat)
+	for format := (durable.Format{Magic: journalFormat.Magic, Version: 1}); format.Version <= journalFormat.Version; format.Version++ {
+		if l.text, err = durable.ReadDocument(path, format); !errors.Is(err, durable.ErrUnsupportedVersion) {
+			break
+		}
 	}
 	if errors.Is(err, durable.ErrCorrupt) {
 		return newDamagedError("%w", err)

@@ -1,6 +1,8 @@
 package bank
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -23,13 +25,16 @@ func (l *Ledger) parseKeys() (*KeyList, error) {
 // SetKeys replaces the key list. It refuses to give up a part of a listed key's sole period in
 // which the ledger may have accepted a payout, which the key's next bank would pay again. It also
 // refuses to make the bank a key's sole one by the removal of that key's line.
+//
+// A list that permits less than the previous one is committed with an empty batch. Once the
+// payment system has taken that, no backup with the previous list runs.
 func (l *Ledger) SetKeys(keys *KeyList) error {
-	if keys.text == l.keysText && keys.Path == l.keysPath {
-		return l.err
-	}
 	known, err := l.parseKeys()
 	if err != nil {
 		return err
+	}
+	if keys.text == l.keysText && keys.Path == l.keysPath {
+		return cmp.Or(l.err, keys.checkOtherBanks(known))
 	}
 	if err := l.checkLostPeriods(known, keys); err != nil {
 		return err
@@ -37,7 +42,59 @@ func (l *Ledger) SetKeys(keys *KeyList) error {
 	if err := known.checkInheritedPeriods(keys); err != nil {
 		return err
 	}
-	return l.commitRecords(record{Keys: keys.text, KeysPath: keys.Path})
+	if err := keys.checkOtherBanks(known); err != nil {
+		return err
+	}
+	if !known.permitsMoreThan(keys) {
+		return l.commitRecords(keys.buildRecord())
+	}
+	_, err = l.commitEmptyBatch(keys.buildRecord())
+	return err
+}
+
+func hashKeysText(text string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(text))) }
+
+func (l *KeyList) buildRecord() record {
+	change := record{Keys: l.text, KeysPath: l.Path, HasNoOtherBanks: l.HasNoOtherBanks}
+	for _, other := range l.OtherLists {
+		change.OtherKeys = append(change.OtherKeys, hashKeysText(other.text))
+	}
+	return change
+}
+
+// checkOtherBanks compares l with its OtherLists. Ledgers share no state, so without
+// such a list, only the bank's statement permits a sole period that known lacks.
+func (l *KeyList) checkOtherBanks(known *KeyList) error {
+	for i, other := range l.OtherLists {
+		if err := l.CheckDisjoint(other); err != nil {
+			return fmt.Errorf("compare the key list with %s: %w", cmp.Or(other.Path, fmt.Sprint("other list ", i+1)), err)
+		}
+	}
+	if len(l.OtherLists) > 0 || l.HasNoOtherBanks {
+		return nil
+	}
+	for _, name := range l.mergeNames(known) {
+		if gained := subtractPeriods(l.findPeriods(name), known.findPeriods(name)); len(gained) > 0 {
+			return fmt.Errorf("the key list makes this bank the sole one of key %q from %s, and another bank with such a period would pay the same payouts; "+
+				"pass the list of every bank that has or had one of these keys with --other-keys, or state with --no-other-banks that there is none", name, gained[0].from.Format(time.RFC3339Nano))
+		}
+	}
+	return nil
+}
+
+// permitsMoreThan reports whether l has a key, a part of a sole period or a debtor's account that next lacks.
+func (l *KeyList) permitsMoreThan(next *KeyList) bool {
+	for _, name := range l.mergeNames(next) {
+		if l.hasKey(name) && !next.hasKey(name) || len(l.listLostPeriods(next, name)) > 0 {
+			return true
+		}
+	}
+	for permitted := range l.debits {
+		if !next.mayDebit(permitted.keyID, permitted.account) {
+			return true
+		}
+	}
+	return false
 }
 
 // mayRelyOnSolePeriod is true for each replacement, since its message does not show its first
@@ -104,8 +161,8 @@ func (l *Ledger) checkLostPeriods(known, next *KeyList) error {
 	return nil
 }
 
-// loadCurrentKeys returns the ledger's key list, unless that is outdated. No batch follows a
-// change of the list, so AcceptOptions.LastBatch does not reveal a backup from before one.
+// loadCurrentKeys returns the ledger's key list, unless that is outdated. AcceptOptions.LastBatch does not reveal
+// a backup from before a change whose batch is unbooked, or which an earlier version made without a batch.
 // current is AcceptOptions.Keys.
 func (l *Ledger) loadCurrentKeys(current *KeyList) (*KeyList, error) {
 	const remedy = "run `custody bank set-keys` with the current list"

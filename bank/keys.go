@@ -29,6 +29,10 @@ type KeyList struct {
 	// Path is optional, and is the absolute path of the file in which the bank maintains the list.
 	// The ledger does not run while that file ends a sole period that its own list does not.
 	Path string
+	// OtherLists holds the list of every other bank that has or had one of the keys, and HasNoOtherBanks states that
+	// there is no such bank. A list that gives a ledger a new sole period needs one of the two, which the journal records.
+	OtherLists      []*KeyList
+	HasNoOtherBanks bool
 	// text is the list without comments. It is never empty.
 	text string
 	// solePeriods has an element for every key ID and namespace that a line names, which may be nil.

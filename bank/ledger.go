@@ -18,6 +18,7 @@
 package bank
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -99,13 +100,14 @@ func newLedger(directory string) *Ledger {
 	return &Ledger{
 		directory: directory,
 		journal: journal{
-			returnedAt: map[string]logPosition{}, isRefused: map[familyKey]bool{}, hasPendingRefusal: map[familyKey]bool{},
+			returnedAt: map[string]logPosition{}, refusedIDs: map[familyKey]string{}, hasPendingRefusal: map[familyKey]bool{},
 			importedReplacements: map[familyKey][]string{},
 		},
 		index:   index{directory: filepath.Join(directory, indexDirectoryName), chunkSize: defaultChunkSize},
 		getTime: time.Now, fetchState: logclient.FetchCurrentState,
 		openLog: func(policy *receipt.Policy, options logclient.Options) (publicLog, error) {
-			return logclient.New(policy, options)
+			client, err := logclient.New(policy, options)
+			return logClient{client}, err
 		},
 	}
 }
@@ -146,10 +148,20 @@ type Config struct {
 	Paid                 io.Reader
 	HasNoEarlierPayments bool
 	// Booked and LastBatch are set together, for the successor of a lost ledger. Booked has the
-	// lines of all batches up to LastBatch, the last one that the payment system has taken. The
+	// lines of all batches up to LastBatch, the last one that the payment system has taken, in any order and with omitted payouts. The
 	// lost ledger's import is in no batch, so Paid is the same as for that ledger.
 	Booked    io.Reader
 	LastBatch int
+	// HistoryHash is that of LastBatch, from the payment system. Create verifies Paid, Booked, Refused and Keys against
+	// it. A successor needs either the hash, or the statement HasNoHistoryHash, which the journal keeps.
+	HistoryHash      string
+	HasNoHistoryHash bool
+	// Refused has the receipts of the refusals up to LastBatch. HasNoRefusals states that there are none,
+	// and a successor without a HistoryHash needs one of the two.
+	Refused       io.Reader
+	HasNoRefusals bool
+	// HasChangedKeys states that Keys is later than the key list that HistoryHash covers.
+	HasChangedKeys bool
 	// HasVerbatimIDs states that no line of Paid has quotes or further fields around its ID.
 	HasVerbatimIDs bool
 	// IsFirstLedger states that the payment system has never booked a batch. Without it or Booked,
@@ -166,14 +178,34 @@ func Create(directory string, config Config) (importedCount int, err error) {
 	return createWithClock(directory, &config, time.Now)
 }
 
-func createWithClock(directory string, config *Config, getTime func() time.Time) (importedCount int, err error) {
+func (c *Config) checkStatements() error {
 	switch {
-	case config.Policy == nil || config.Keys == nil:
-		return 0, errors.New("a ledger needs a policy and a key list")
-	case (config.Paid == nil) != config.HasNoEarlierPayments:
-		return 0, errors.New("a ledger needs either the request IDs that the bank has already paid, or the statement that there are none")
-	case config.LastBatch < 0 || config.LastBatch > math.MaxInt32 || (config.Booked == nil) != (config.LastBatch == 0):
-		return 0, fmt.Errorf("the last booked batch is %d; the successor of a lost ledger needs both its number, from 1 to %d, and the booked lines", config.LastBatch, math.MaxInt32)
+	case c.Policy == nil || c.Keys == nil:
+		return errors.New("a ledger needs a policy and a key list")
+	case (c.Paid == nil) != c.HasNoEarlierPayments:
+		return errors.New("a ledger needs either the request IDs that the bank has already paid, or the statement that there are none")
+	case c.LastBatch < 0 || c.LastBatch > math.MaxInt32 || (c.Booked == nil) != (c.LastBatch == 0):
+		return fmt.Errorf("the last booked batch is %d; the successor of a lost ledger needs both its number, from 1 to %d, and the booked lines", c.LastBatch, math.MaxInt32)
+	case c.Refused != nil && c.HasNoRefusals:
+		return errors.New("--refused and --no-refusals contradict each other")
+	case c.LastBatch > 0 && c.HasNoHistoryHash && c.Refused == nil && !c.HasNoRefusals:
+		return errors.New("without a history hash, a successor cannot tell whether the lost ledger had refusals; pass the receipts of all of them with --refused, or state with --no-refusals that there are none")
+	}
+	return nil
+}
+
+func createWithClock(directory string, config *Config, getTime func() time.Time) (importedCount int, err error) {
+	historyHash, err := parseHistoryHash(config.LastBatch, config.HistoryHash, config.HasNoHistoryHash)
+	if err := cmp.Or(config.checkStatements(), err); err != nil {
+		return 0, err
+	}
+	// The hash shows that the lost ledger had the same sole periods.
+	knownKeys := new(KeyList)
+	if historyHash != nil && !config.HasChangedKeys {
+		knownKeys = config.Keys
+	}
+	if err := config.Keys.checkOtherBanks(knownKeys); err != nil {
+		return 0, err
 	}
 	// The cluster's policy has one witness for each party, so their order does not matter.
 	findWitnesses := func(party protocol.PartyID) receipt.WitnessSet { return receipt.WitnessSet(0).With(int(party) - 1) }
@@ -200,11 +232,11 @@ func createWithClock(directory string, config *Config, getTime func() time.Time)
 	if err := errors.Join(durable.CreateDirectory(filepath.Join(directory, batchDirectoryName)), durable.SyncDirectory(filepath.Join(directory, ".."))); err != nil {
 		return 0, err
 	}
-	first, err := l.writeImport(config)
+	first, err := l.writeImport(config, historyHash)
 	if err != nil {
 		return 0, err
 	}
-	first.Bank, first.Policy, first.Keys, first.KeysPath = config.Bank, string(config.Policy.Text), config.Keys.text, config.Keys.Path
+	first.Bank, first.Policy = config.Bank, string(config.Policy.Text)
 	if err := l.commitRecords(first); err != nil {
 		return 0, err
 	}
@@ -216,6 +248,10 @@ func createWithClock(directory string, config *Config, getTime func() time.Time)
 	}
 	return first.Batch.Count, nil
 }
+
+// GetLastBatch returns the number of the last batch that the ledger has written or succeeded, or 0. It is no
+// source for AcceptOptions.LastBatch.
+func (l *Ledger) GetLastBatch() int { return l.getLastBatch() }
 
 // digest identifies the content of a batch file, or of all up to one.
 type digest [sha256.Size]byte

@@ -145,7 +145,7 @@ func newScenario(s *service) *scenario {
 	replacement, refused := s.signReplacement("r", first), s.signPayout("refused")
 	acceptReceipts := func(receipts ...*receipt.Receipt) func(*testBank) error {
 		return func(b *testBank) error {
-			_, _, err := b.acceptFile(0, formatReceipts(receipts...))
+			_, _, err := b.acceptFile(allBooked, formatReceipts(receipts...))
 			return err
 		}
 	}
@@ -164,7 +164,7 @@ func newScenario(s *service) *scenario {
 				return err
 			},
 			func(b *testBank) error {
-				_, err := b.recordRefusals(0, refused)
+				_, err := b.recordRefusals(allBooked, refused)
 				return err
 			},
 			acceptReceipts(first, second, refused, third, replacement, second),

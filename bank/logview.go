@@ -10,6 +10,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
 )
@@ -20,7 +21,7 @@ const (
 	prefixCacheSize     = 1 << 14
 )
 
-// publicLog is the part of logclient.Client that a ledger uses.
+// publicLog is the part of logClient that a ledger uses.
 type publicLog interface {
 	FetchPrefix(ctx context.Context, older, newer receipt.Checkpoint, sources logclient.Sources) (logclient.Prefix, error)
 	FindRequest(ctx context.Context, requestID string, size uint64) (*logclient.ChainEntry, error)
@@ -28,6 +29,34 @@ type publicLog interface {
 	FetchNamespace(ctx context.Context, prefix string) (*logclient.Namespace, error)
 	WalkChain(ctx context.Context, chain logclient.ChainRange, visit func([]logclient.ChainEntry) error) error
 	Close()
+	hasEarlyRequests(ctx context.Context, checkpoint receipt.Checkpoint) (bool, error)
+}
+
+type logClient struct{ *logclient.Client }
+
+// hasEarlyRequests reports whether the tree of checkpoint has a request from before block version 5.
+// It reads the log up to the first request or the start of those rules.
+func (c logClient) hasEarlyRequests(ctx context.Context, checkpoint receipt.Checkpoint) (bool, error) {
+	tree, err := c.OpenTree(ctx, checkpoint, logclient.Sources{})
+	if err != nil {
+		return false, err
+	}
+	for bundleIndex, readCount := uint64(0), uint64(0); readCount < checkpoint.Size; bundleIndex++ {
+		entries, err := tree.FetchBundle(ctx, bundleIndex)
+		if err != nil {
+			return false, err
+		}
+		for _, entry := range entries {
+			if bytes.HasPrefix(entry, []byte{receipt.TypeRequest}) {
+				return true, nil
+			}
+			if len(entry) > receipt.EntryHeaderSize && entry[0] == receipt.TypeRules && entry[receipt.EntryHeaderSize] >= protocol.BlockVersion5 {
+				return false, nil
+			}
+		}
+		readCount += uint64(len(entries))
+	}
+	return false, fmt.Errorf("the log of size %d has no request", checkpoint.Size)
 }
 
 // logView is the ledger together with the current log, for one call. It changes no file, and
@@ -85,7 +114,12 @@ func (v *logView) abortRequests(err error) error {
 
 // findRequest returns the request entry of requestID, or nil if the log had none when the view was opened.
 func (v *logView) findRequest(requestID string) (*logclient.ChainEntry, error) {
-	return v.log.FindRequest(v.ctx, requestID, v.openedSize)
+	entry, err := v.log.FindRequest(v.ctx, requestID, v.openedSize)
+	if entry == nil && err == nil && !v.hasQuorum {
+		// An absence holds only for a size that the parties have proven to be current. Any other can be replayed.
+		return nil, fmt.Errorf("the decision depends on whether the log lacks request_id %q, which no run without a quorum can prove; repeat it when five parties answer", requestID)
+	}
+	return entry, err
 }
 
 // prefixCheck says whether a receipt's checkpoint belongs to the current log. Signatures do

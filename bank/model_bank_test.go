@@ -44,10 +44,18 @@ func (b *modelBank) getOptions() AcceptOptions {
 	return AcceptOptions{LastBatch: b.lastBatch, HistoryHash: b.historyHash, Keys: parseKeys(b.keysText)}
 }
 
+func (b *modelBank) listUnbookedBatches(ledger *Ledger) (numbers []int) {
+	for number := b.lastBatch + 1; number <= ledger.GetLastBatch(); number++ {
+		numbers = append(numbers, number)
+	}
+	return numbers
+}
+
 func (b *modelBank) runAccept(clockOffset time.Duration, receipts ...*receipt.Receipt) (decisions []Decision, batches []Batch, err error) {
 	options := b.getOptions()
 	options.ReportDecision = func(decision Decision) { decisions = append(decisions, decision) }
 	err = b.useLedgerWithClock(clockOffset, func(ledger *Ledger) error {
+		options.UnbookedBatches = b.listUnbookedBatches(ledger)
 		result, err := ledger.Accept(b.t.Context(), bytes.NewReader(formatReceipts(receipts...)), options)
 		if err == nil {
 			batches = result.Batches
@@ -93,12 +101,26 @@ func (b *modelBank) bookBatches(batches []Batch) {
 		for line := range bytes.Lines(text) {
 			b.bookPayout(assert.RequireValue(receipt.ParseRecord(bytes.TrimSpace(line))))
 		}
+		assert.RequireNoError(b.t, b.useLedger(func(ledger *Ledger) (err error) {
+			for _, requestID := range ledger.ListOmittedPayouts(batch.Number) {
+				b.returnSizes[requestID] = ledger.GetReturnLogSize(requestID)
+			}
+			text, err = os.ReadFile(ledger.getBatchPath(batch.Number - ledger.batches[0].Number))
+			return err
+		}))
 		b.lastBatch, b.historyHash, b.bookedLines = batch.Number, b.getHistoryHash(batch.Number), append(b.bookedLines, text...)
 	}
 }
 
 func (b *modelBank) refusePayouts(receipts ...*receipt.Receipt) {
-	b.bookBatches(assert.RequireValue(b.recordRefusals(b.lastBatch, receipts...)))
+	var batches []Batch
+	assert.RequireNoError(b.t, b.useLedger(func(ledger *Ledger) (err error) {
+		options := b.getOptions()
+		options.UnbookedBatches = b.listUnbookedBatches(ledger)
+		_, batches, err = ledger.RecordRefusals(b.t.Context(), bytes.NewReader(formatReceipts(receipts...)), options)
+		return err
+	}))
+	b.bookBatches(batches)
 }
 
 // createFirstOrSuccessor creates a ledger at b.directory.
@@ -106,6 +128,10 @@ func (b *modelBank) createFirstOrSuccessor() {
 	config := Config{Bank: b.name, Policy: b.Policy, Keys: parseKeys(b.keysText), Paid: strings.NewReader(strings.Join(b.paidLines, "\n")), IsFirstLedger: b.lastBatch == 0}
 	if b.lastBatch > 0 {
 		config.Booked, config.LastBatch = strings.NewReader(cmp.Or(string(b.bookedLines), noBookedLines)), b.lastBatch
+		config.HistoryHash, config.HasChangedKeys = b.historyHash, true
+	}
+	if len(b.refused) > 0 {
+		config.Refused = bytes.NewReader(formatReceipts(b.refused...))
 	}
 	assert.RequireNoError(b.t, b.createFromConfig(&config))
 	b.isSuccessorByDirectory[b.directory] = config.LastBatch > 0
@@ -127,9 +153,6 @@ func (b *modelBank) recoverLedger(backup *testBank, clockOffset time.Duration) (
 	}
 	for requestID, logSize := range b.returnSizes {
 		assert.RequireValue(b.returnWithOptions(clockOffset, ReturnOptions{LogSize: logSize}, requestID))
-	}
-	if backup == nil && len(b.refused) > 0 {
-		b.refusePayouts(b.refused...)
 	}
 	return backup == nil
 }

@@ -55,40 +55,25 @@ func (l *Ledger) RecordRefusals(ctx context.Context, receipts io.Reader, options
 		return nil, nil, l.index.discardIfCorrupt(err)
 	}
 	firstIDs = slices.Sorted(maps.Keys(isListed))
-	newIDs := slices.DeleteFunc(slices.Clone(firstIDs), func(firstID string) bool { return l.isRefused[getFamilyKey(firstID)] })
+	newIDs := slices.DeleteFunc(slices.Clone(firstIDs), func(firstID string) bool { return l.isRefused(getFamilyKey(firstID)) })
 	if err := search.checkFamilies(options.HasNoUnknownReplacements); err != nil {
-		return nil, nil, errors.Join(l.index.discardIfCorrupt(err), l.recordPendingRefusals(newIDs))
+		err = fmt.Errorf("%w; then repeat this refusal, and until then the ledger accepts no payout of these families", l.index.discardIfCorrupt(err))
+		return nil, nil, errors.Join(err, l.commitRecords(record{PendingRefusals: newIDs}))
 	}
 	if len(newIDs) == 0 {
 		return firstIDs, result.Batches, nil
 	}
-	empty, err := newBatchWriter(l.getPendingPath(), l.getLastBatch()+1)
-	if err != nil {
-		return nil, nil, err
-	}
-	if err := empty.syncFile(); err != nil {
-		empty.removeFile()
-		return nil, nil, err
-	}
-	batch, err := l.commitBatch(empty, record{Refused: newIDs})
+	batch, err := l.commitEmptyBatch(record{Refused: newIDs})
 	if err != nil {
 		return nil, nil, err
 	}
 	return firstIDs, append(result.Batches, batch), nil
 }
 
-// recordPendingRefusals keeps a successor from paying families that the lost ledger has refused,
-// while it resolves its import.
-func (l *Ledger) recordPendingRefusals(firstIDs []string) error {
-	if l.batches[0].Number == 0 {
-		return nil
-	}
-	return l.commitRecords(record{PendingRefusals: firstIDs})
-}
-
-// awaitsRefusals reports whether payout may be among the refusals that a successor has yet to repeat.
+// awaitsRefusals reports whether the refusal of payout's family has stopped. For a successor,
+// any family from before its import may then be among the refusals that it has yet to repeat.
 func (j *journal) awaitsRefusals(payout *loggedPayout) bool {
-	return len(j.hasPendingRefusal) > 0 && (j.hasPendingRefusal[payout.getFamilyKey()] || !j.mayFollowImport(payout.firstLogTime))
+	return len(j.hasPendingRefusal) > 0 && (j.hasPendingRefusal[payout.getFamilyKey()] || j.batches[0].Number > 0 && !j.mayFollowImport(payout.firstLogTime))
 }
 
 // checkRefusal returns the ID of the first payout of line's family. It has both results only if a member is paid.

@@ -18,7 +18,7 @@ import (
 
 func (b *testBank) acceptWithOptions(options AcceptOptions, receipts ...*receipt.Receipt) (result *Result, err error) {
 	err = b.useLedger(func(ledger *Ledger) (err error) {
-		result, err = ledger.Accept(b.t.Context(), bytes.NewReader(formatReceipts(receipts...)), options)
+		result, err = ledger.Accept(b.t.Context(), bytes.NewReader(formatReceipts(receipts...)), addHistory(ledger, options))
 		return err
 	})
 	return result, err
@@ -32,7 +32,7 @@ func TestSuccessorKeepsImportAndBatchNumbers(t *testing.T) {
 	lost.checkOutcome(receipts[2], accepted)
 
 	b := &testBank{lost.service, t, filepath.Join(t.TempDir(), "ledger")}
-	config := Config{Bank: ownBank, Policy: b.Policy, Keys: parseKeys(ownKeys), Booked: strings.NewReader("\n"), LastBatch: 2}
+	config := Config{Bank: ownBank, Policy: b.Policy, Keys: parseKeys(ownKeys), Booked: strings.NewReader("\n"), LastBatch: 2, HistoryHash: lost.getHistoryHash(2)}
 	assert.CheckErrorText(t, b.createFromConfig(&config), "already paid, or the statement")
 	config.Paid = strings.NewReader("imported")
 	assert.CheckErrorText(t, b.createFromConfig(&config), "expected the lines of batches 1 to 2")
@@ -127,7 +127,7 @@ func TestLedgerOfVersion1OpensWhole(t *testing.T) {
 		b.checkOutcomes([]*receipt.Receipt{
 			b.signPayout("imported"), b.signPayout("paid"), returned, b.signPayout("unpaid"), early, b.signReplacement("twice-b", twice), b.signAs("thief", "void"),
 		}, earlier, earlier, earlier, `payout "instead"`, "before the return", `payout "twice" of the same family is accepted in batch 4`, "is void")
-		assert.RequireValue(b.recordReturn("last")) // The journal is then of version 2.
+		assert.RequireValue(b.recordReturn("last")) // The journal then has the current version.
 	}
 	b.checkOutcomes([]*receipt.Receipt{b.signReplacement("late", returned), b.signPayout("sole", setKey("key-7"), setBank(""))}, accepted, accepted)
 	b.checkPaidIDs("paid returned twice-a twice last late sole")
@@ -154,13 +154,13 @@ func TestSolePeriodOfPaidPayoutCannotBeGivenUp(t *testing.T) {
 	b.checkOutcome(paid, accepted)
 	successor := &testBank{b.service, t, filepath.Join(t.TempDir(), "ledger")}
 	assert.RequireNoError(t, successor.createFromConfig(&Config{
-		Bank: ownBank, Policy: b.Policy, Keys: parseKeys(openPeriod), HasNoEarlierPayments: true, Booked: bytes.NewReader(paid.Message), LastBatch: 1,
+		Bank: ownBank, Policy: b.Policy, Keys: parseKeys(openPeriod), HasNoEarlierPayments: true, Booked: bytes.NewReader(paid.Message), LastBatch: 1, HistoryHash: b.getHistoryHash(1),
 	}))
 	// Version 1 records no log times.
 	version1 := b.copyLedger()
 	assert.RequireNoError(t, version1.useLedger(func(ledger *Ledger) error {
-		text := regexp.MustCompile(`,"sole_\w+":"[^"]+"`).ReplaceAll(ledger.text, nil)
-		return durable.WriteDocument(filepath.Join(version1.directory, journalName), journalFormatV1, text)
+		text := regexp.MustCompile(`,"(sole_\w+|payout_sum)":"[^"]+"`).ReplaceAll(ledger.text, nil)
+		return durable.WriteDocument(filepath.Join(version1.directory, journalName), durable.Format{Magic: journalFormat.Magic, Version: 1}, text)
 	}))
 	for _, payer := range []*testBank{b, successor, version1} {
 		for _, keys := range []string{"key-0", openPeriod + " 2040-03-01T00:00:00Z", "key-0 sole 2040-03-02T00:00:00Z"} {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/verify/logclient"
+	"github.com/purlane/custody/receipt"
 )
 
 // logPosition places a return among the entries of the log.
@@ -19,6 +20,15 @@ type logPosition struct {
 
 func (p logPosition) precedesPayout(payout *loggedPayout) bool {
 	return payout.index >= p.Size && payout.getLogTime().After(p.Time)
+}
+
+// computePosition returns that of a new return, or nil if state has no quorum.
+func (l *Ledger) computePosition(state *logclient.CurrentState) *logPosition {
+	if state.Checkpoint == nil {
+		return nil
+	}
+	// The earlier clock counts, so that a fast one does not keep replacements from being paid.
+	return &logPosition{state.Checkpoint.Size, slices.MinFunc([]time.Time{l.getTime(), state.PartyTime}, time.Time.Compare).UTC()}
 }
 
 // ReturnOptions configures RecordReturnsWithOptions.
@@ -43,10 +53,7 @@ func (l *Ledger) RecordReturnsWithOptions(ctx context.Context, options ReturnOpt
 	if err := l.updateIndex(); err != nil {
 		return 0, err
 	}
-	newIDs := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(requestIDs))), func(requestID string) bool {
-		_, isReturned := l.returnedAt[requestID]
-		return isReturned
-	})
+	newIDs := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(requestIDs))), l.isReturned)
 	if len(newIDs) == 0 {
 		return 0, nil
 	}
@@ -55,12 +62,11 @@ func (l *Ledger) RecordReturnsWithOptions(ctx context.Context, options ReturnOpt
 	if err := cmp.Or(err, fetchErr); err != nil {
 		return 0, fmt.Errorf("no return is recorded, because the parties have not proven the log's size; %s: %w", epochURLHint, err)
 	}
-	// The earlier clock counts, so that a fast one does not keep replacements from being paid.
-	position := logPosition{state.Checkpoint.Size, slices.MinFunc([]time.Time{l.getTime(), state.PartyTime}, time.Time.Compare).UTC()}
+	position := l.computePosition(state)
 	if options.LogSize > position.Size {
 		return 0, fmt.Errorf("the log size of the returns is %d, but the log has only %d entries", options.LogSize, position.Size)
 	} else if options.LogSize > 0 {
-		position = logPosition{Size: options.LogSize}
+		position = &logPosition{Size: options.LogSize}
 	}
 	view, err := l.openView(ctx, state, logOptions)
 	if err != nil {
@@ -84,7 +90,7 @@ func (l *Ledger) RecordReturnsWithOptions(ctx context.Context, options ReturnOpt
 				return 0, fmt.Errorf("request_id %q matches the import but is not in the log, so no return is recorded; pass the ID as its receipt has it, with the same letter case and leading zeros", requestID)
 			}
 		}
-		records = append(records, record{Returned: requestID, Position: &position})
+		records = append(records, record{Returned: requestID, Position: position})
 	}
 	return len(records), l.commitRecords(records...)
 }
@@ -92,3 +98,35 @@ func (l *Ledger) RecordReturnsWithOptions(ctx context.Context, options ReturnOpt
 // GetReturnLogSize returns the size that the log had at the return of requestID, or 0 if the
 // ledger has none.
 func (l *Ledger) GetReturnLogSize(requestID string) uint64 { return l.returnedAt[requestID].Size }
+
+// CheckReplaceable returns the reason why the return of requestID permits no further replacement: the ledger
+// has since accepted one that has no return, or has refused the family. Of an imported payout, it knows
+// only the family that the payout starts.
+func (l *Ledger) CheckReplaceable(requestID string) (reason, err error) {
+	if err := l.updateIndex(); err != nil {
+		return nil, err
+	}
+	at, _, err := l.index.findLocation(computeKey(keyPayment, requestID))
+	var payout receipt.Payout
+	if err == nil && at.getBatch() > 0 {
+		payout, err = l.readPayout(at)
+	}
+	if err != nil {
+		return nil, l.index.discardIfCorrupt(err)
+	}
+	firstID := cmp.Or(payout.Replaces, requestID)
+	members, err := l.findBatchedReplacements(firstID)
+	if err != nil {
+		return nil, l.index.discardIfCorrupt(err)
+	}
+	for _, memberID := range l.importedReplacements[getFamilyKey(firstID)] {
+		members = append(members, &payment{requestID: memberID})
+	}
+	if reason := l.checkReturned(members); reason != nil {
+		return fmt.Errorf("%w; if that payout came back, record the return of its ID", reason), nil
+	}
+	if refusedID := l.refusedIDs[getFamilyKey(firstID)]; refusedID != "" {
+		return fmt.Errorf("this bank has refused payout %q and its replacements", refusedID), nil
+	}
+	return nil, nil
+}

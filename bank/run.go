@@ -13,7 +13,7 @@ import (
 	"github.com/purlane/custody/internal/platform/durable"
 )
 
-var runFormat = durable.Format{Magic: "CSTDBIDX", Version: 3}
+var runFormat = durable.Format{Magic: "CSTDBIDX", Version: 4}
 
 // A run file is a header padded to one page, the pages of sorted entries, and the
 // first key of each page with a checksum. A page is up to pageCapacity entries of
@@ -44,7 +44,7 @@ func (r *runRange) getChecksumSeed(page int) int64 {
 	return int64(binary.BigEndian.Uint64(r.digest[:])) + int64(r.first)<<32 + int64(page)
 }
 
-// run is an immutable file with at most one entry for each key.
+// run is an immutable file of distinct entries.
 type run struct {
 	runRange
 	file      *os.File
@@ -105,26 +105,28 @@ func decodeEntry(data []byte) indexEntry {
 
 var pagePool = sync.Pool{New: func() any { return new([pageSize]byte) }}
 
-// findLocation reads one page.
-func (r *run) findLocation(key indexKey) (at location, found bool, err error) {
-	page := sort.Search(len(r.firstKeys), func(page int) bool { return compareKeys(r.firstKeys[page], key) > 0 }) - 1
-	if page < 0 {
-		return 0, false, nil
-	}
+// visitLocations is index.visitLocations. It usually reads one page.
+func (r *run) visitLocations(key indexKey, visit func(location) bool) (isStopped bool, err error) {
 	buffer := pagePool.Get().(*[pageSize]byte)
 	defer pagePool.Put(buffer)
-	if err := durable.ReadAt(r.file, buffer[:], getPageOffset(page)); err != nil {
-		return 0, false, err
+	// If a page starts with key, the previous one can end with it.
+	page := max(sort.Search(len(r.firstKeys), func(page int) bool { return compareKeys(r.firstKeys[page], key) >= 0 })-1, 0)
+	for ; page < len(r.firstKeys) && compareKeys(r.firstKeys[page], key) <= 0; page++ {
+		if err := durable.ReadAt(r.file, buffer[:], getPageOffset(page)); err != nil {
+			return false, err
+		}
+		entries, err := r.verifyPage(buffer[:], page)
+		if err != nil {
+			return false, err
+		}
+		slot := sort.Search(len(entries)/entrySize, func(slot int) bool { return compareKeys(decodeKey(entries[slot*entrySize:]), key) >= 0 })
+		for entries = entries[slot*entrySize:]; len(entries) > 0 && decodeKey(entries) == key; entries = entries[entrySize:] {
+			if !visit(decodeEntry(entries).at) {
+				return true, nil
+			}
+		}
 	}
-	entries, err := r.verifyPage(buffer[:], page)
-	if err != nil {
-		return 0, false, err
-	}
-	slot, found := sort.Find(len(entries)/entrySize, func(slot int) int { return compareKeys(key, decodeKey(entries[slot*entrySize:])) })
-	if !found {
-		return 0, false, nil
-	}
-	return decodeEntry(entries[slot*entrySize:]).at, true, nil
+	return false, nil
 }
 
 // cursor yields the entries of a run, or of a slice, in order.
@@ -164,7 +166,7 @@ func (c *cursor) fillEntries() error {
 	return nil
 }
 
-// mergeCursors calls visit with the latest entry of each key, in order.
+// mergeCursors calls visit with each distinct entry, in order.
 func mergeCursors(sources []*cursor, visit func(indexEntry) error) error {
 	// waiting is sorted by each cursor's next entry.
 	var waiting []*cursor
@@ -181,14 +183,14 @@ func mergeCursors(sources []*cursor, visit func(indexEntry) error) error {
 			return err
 		}
 	}
-	var previous indexKey
+	var previous indexEntry
 	for isFirst := true; len(waiting) > 0; isFirst = false {
 		least := waiting[0]
-		if entry := least.entries[0]; isFirst || entry.key != previous {
+		if entry := least.entries[0]; isFirst || entry != previous {
 			if err := visit(entry); err != nil {
 				return err
 			}
-			previous = entry.key
+			previous = entry
 		}
 		least.entries, waiting = least.entries[1:], slices.Delete(waiting, 0, 1)
 		if err := enqueueCursor(least); err != nil {

@@ -33,35 +33,38 @@ func (l *Ledger) listOtherSpellings(requestID string) (spellings []string, err e
 		return nil, nil
 	}
 	canonical := receipt.CanonicalizeRequestID(requestID)
-	at, isFound, err := l.index.findLocation(computeKey(keySpelling, canonical))
+	locations, err := l.index.listLocations(computeKey(keySpelling, canonical))
 	if err != nil {
 		return nil, err
 	}
 	spellings = []string{canonical}
-	if isFound {
-		latest, err := l.readSpelling(at, canonical)
+	for _, at := range locations {
+		found, err := l.readSpellings(at, canonical)
 		if err != nil {
 			return nil, err
 		}
-		// The index has only the latest line, so the other spellings with one letter case are tried too.
-		spellings = slices.Compact(slices.Sorted(slices.Values(append(receipt.ListUUIDSpellings(canonical), latest))))
+		spellings = append(spellings, found...)
 	}
-	return slices.DeleteFunc(spellings, func(spelling string) bool { return spelling == requestID }), nil
+	slices.Sort(spellings)
+	return slices.DeleteFunc(slices.Compact(spellings), func(spelling string) bool { return spelling == requestID }), nil
 }
 
-// readSpelling returns the spelling of canonical that the line at a keySpelling's location has.
-func (l *Ledger) readSpelling(at location, canonical string) (string, error) {
+// readSpellings returns the other spellings of canonical that the line at a keySpelling's location has.
+func (l *Ledger) readSpellings(at location, canonical string) (spellings []string, err error) {
 	line, err := l.readLine(at.getBatch(), at.getOffset())
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	payout, _ := receipt.ParseRecord(line) // A line of the import can be an ID.
 	for _, candidate := range []string{string(line), payout.RequestID, payout.Replaces} {
 		if candidate != canonical && receipt.CanonicalizeRequestID(candidate) == canonical {
-			return candidate, nil
+			spellings = append(spellings, candidate)
 		}
 	}
-	return "", newDamagedError("%s is altered at offset %d", l.getBatchPath(at.getBatch()), at.getOffset())
+	if len(spellings) == 0 {
+		return nil, newDamagedError("%s is altered at offset %d", l.getBatchPath(at.getBatch()), at.getOffset())
+	}
+	return spellings, nil
 }
 
 // findOtherSpellings returns the payments of the other spellings of requestID. An imported ID that

@@ -39,7 +39,7 @@ func TestOneSpellingOfAUUIDIsPaid(t *testing.T) {
 		lines := []*receipt.Receipt{first, second, b.signReplacement("for "+secondID, second, setKey("key-1")), first}
 		b.checkOutcomes(lines, accepted, nameMember(firstID), nameMember(firstID), earlier)
 		b.checkOutcomes(lines, earlier, nameMember(firstID), nameMember(firstID), earlier)
-		_, err := b.recordRefusals(0, second)
+		_, err := b.recordRefusals(allBooked, second)
 		assert.CheckErrorText(t, err, nameMember(firstID))
 		_, err = b.recordReturn(secondID)
 		assert.CheckErrorText(t, err, "has not accepted")
@@ -126,7 +126,8 @@ func TestEachPaidSpellingNeedsItsOwnReturn(t *testing.T) {
 		booked += string(paid[len(paid)-1].Message) + "\n"
 	}
 	b := &testBank{s, t, filepath.Join(t.TempDir(), "ledger")}
-	assert.RequireNoError(t, b.createFromConfig(&Config{Bank: ownBank, Policy: s.Policy, Keys: parseKeys(ownKeys), HasNoEarlierPayments: true, Booked: strings.NewReader(booked), LastBatch: 1}))
+	assert.RequireNoError(t, b.createFromConfig(&Config{Bank: ownBank, Policy: s.Policy, Keys: parseKeys(ownKeys), HasNoEarlierPayments: true, Booked: strings.NewReader(booked), LastBatch: 1,
+		HasNoHistoryHash: true, HasNoRefusals: true}))
 	decideLine := func(signed *receipt.Receipt) string {
 		decisions, _, err := b.acceptFile(1, formatReceipts(signed))
 		assert.RequireNoError(t, err)

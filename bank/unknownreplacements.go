@@ -1,6 +1,7 @@
 package bank
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -17,6 +18,7 @@ import (
 // Only its message shows that a payout is a replacement, and the import can have a bare ID instead.
 // A replacement has the key of its first payout and follows it in the log. So a run searches the
 // key's chain for bare IDs before it pays or refuses a family that began before the import.
+// The rules before block version 5 did not enforce that, so no search helps on a log with older requests.
 
 const maxOpenChainWalks = 16
 
@@ -38,10 +40,13 @@ type replacementSearch struct {
 	seenIDs map[indexKey]struct{}
 	// oldestByKey maps a key ID to the oldest family that the run pays or refuses.
 	oldestByKey map[string]firstPayout
+	// sampleID is the first family that the run pays or refuses, and sampleNote its receipt's checkpoint.
+	sampleID   string
+	sampleNote []byte
 }
 
 func newReplacementSearch(view *logView) *replacementSearch {
-	return &replacementSearch{view, map[indexKey]struct{}{}, map[string]firstPayout{}}
+	return &replacementSearch{logView: view, seenIDs: map[indexKey]struct{}{}, oldestByKey: map[string]firstPayout{}}
 }
 
 func (s *replacementSearch) isNeeded() bool {
@@ -58,6 +63,9 @@ func (s *replacementSearch) addSeenID(requestID string) {
 func (s *replacementSearch) addFamily(firstID string, signed *receipt.Receipt) (err error) {
 	if !s.isNeeded() {
 		return nil
+	}
+	if s.sampleID == "" {
+		s.sampleID, s.sampleNote = firstID, bytes.Clone(signed.Proof.Checkpoint)
 	}
 	if signed.Replaced != nil {
 		signed = signed.Replaced
@@ -94,7 +102,8 @@ func (s *replacementSearch) addFamily(firstID string, signed *receipt.Receipt) (
 // checkFamilies fails if a bare ID may be a member of one of the families. It records in the journal that
 // none is unknown if isStated is true, or if the run knows the message of each.
 func (s *replacementSearch) checkFamilies(isStated bool) error {
-	if !s.isNeeded() || !isStated && len(s.seenIDs)+len(s.oldestByKey) == 0 {
+	needsRulesCheck := s.sampleID != "" && !s.ledger.hasNoEarlyRequests
+	if !s.isNeeded() || !isStated && !needsRulesCheck && len(s.seenIDs)+len(s.oldestByKey) == 0 {
 		return nil
 	}
 	for _, requestIDs := range s.ledger.importedReplacements {
@@ -104,12 +113,34 @@ func (s *replacementSearch) checkFamilies(isStated bool) error {
 	}
 	if !isStated {
 		if err := s.checkAllSeen(); errors.Is(err, errUnseenID) {
+			if needsRulesCheck {
+				if err := s.checkRules(); err != nil {
+					return err
+				}
+			}
 			return s.searchChains()
 		} else if err != nil {
 			return err
 		}
 	}
 	return s.ledger.commitRecords(record{HasNoUnknownReplacements: true})
+}
+
+// checkRules fails if the log has requests from before block version 5, and otherwise records that it has none.
+func (s *replacementSearch) checkRules() error {
+	checkpoint, err := s.verifier.VerifyCheckpoint(s.sampleNote)
+	if err != nil {
+		return err
+	}
+	hasEarlyRequests, err := s.log.hasEarlyRequests(s.ctx, checkpoint.Checkpoint)
+	if err != nil {
+		return fmt.Errorf("read the start of the log, to compare the import with it: %w; %s", err, unknownReplacementHint)
+	}
+	if hasEarlyRequests {
+		return fmt.Errorf("an ID that was imported without its message may replace %q, because the log has requests from before the rules of version 5, "+
+			"when a replacement could precede its first payout or have another key; %s", s.sampleID, unknownReplacementHint)
+	}
+	return s.ledger.commitRecords(record{HasNoEarlyRequests: true})
 }
 
 func (s *replacementSearch) checkAllSeen() error {

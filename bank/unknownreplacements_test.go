@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
 	"github.com/purlane/custody/receipt"
@@ -22,7 +23,7 @@ const mayReplaceFirst = `may replace "first"`
 
 func (b *testBank) checkRunFails(expected string, receipts ...*receipt.Receipt) {
 	b.t.Helper()
-	_, _, err := b.acceptFile(0, formatReceipts(receipts...))
+	_, _, err := b.acceptFile(allBooked, formatReceipts(receipts...))
 	assert.CheckErrorText(b.t, err, expected)
 }
 
@@ -87,6 +88,7 @@ func TestReplacementImportedAsIDBlocksRefusalOfUnloggedFirstPayout(t *testing.T)
 func TestProxyCannotHideImportedID(t *testing.T) {
 	logtest.Simulate(t, func(t *testing.T) {
 		b := newService(t).createBank(t, ownBank, ownKeys, "ORDER-8")
+		b.RulesVersion = protocol.BlockVersion5
 		log := b.NewLog()
 		addPayout(log, "backend", "ORDER-8")
 		unpaid := addPayout(log, "backend", "order-8")

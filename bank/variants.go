@@ -35,23 +35,7 @@ func listVariants(line string) (variants []string) {
 // findVariant returns an imported line that may stand for requestID, or "". isLogged means that
 // the line may also mean itself.
 func (v *logView) findVariant(requestID string) (line string, isLogged bool, err error) {
-	normalized := normalizeID(requestID)
-	lines, err := v.ledger.findImportedLines(normalized)
-	if err != nil {
-		return "", false, err
-	}
-	line, isLogged, err = v.findChangedLine(lines)
-	if line != "" || err != nil || len(lines) == 0 || lines[len(lines)-1] == normalized {
-		return line, isLogged, err
-	}
-	// The index has only the last line of a variant, and that one means itself.
-	lines = nil
-	err = v.ledger.scanBareIDs(func(line []byte) error {
-		if slices.Contains(listVariants(string(line)), normalized) {
-			lines = append(lines, string(line))
-		}
-		return nil
-	})
+	lines, err := v.ledger.findImportedLines(normalizeID(requestID))
 	if err != nil {
 		return "", false, err
 	}
@@ -76,8 +60,7 @@ func (v *logView) findChangedLine(lines []string) (line string, isLogged bool, e
 	return "", false, nil
 }
 
-// findImportedLines returns the imported line that equals normalized, and the last one that
-// has it as a variant.
+// findImportedLines returns the imported line that equals normalized, and those that have it as a variant.
 func (l *Ledger) findImportedLines(normalized string) (lines []string, err error) {
 	at, isFound, err := l.index.findLocation(computeKey(keyPayment, normalized))
 	if err != nil {
@@ -86,12 +69,19 @@ func (l *Ledger) findImportedLines(normalized string) (lines []string, err error
 	if isFound && at == bareIDLocation {
 		lines = append(lines, normalized)
 	}
-	if at, isFound, err = l.index.findLocation(computeKey(keyVariant, normalized)); err != nil || !isFound {
-		return lines, err
+	locations, err := l.index.listLocations(computeKey(keyVariant, normalized))
+	if err != nil {
+		return nil, err
 	}
-	line, err := l.readLine(0, int64(at))
-	if err == nil && (protocol.ValidateRequestID(line) != nil || !slices.Contains(listVariants(string(line)), normalized)) {
-		err = newDamagedError("%s is altered at offset %d", l.getBatchPath(0), at)
+	for _, at := range locations {
+		line, err := l.readLine(0, at.getOffset())
+		if err != nil {
+			return nil, err
+		}
+		if protocol.ValidateRequestID(line) != nil || !slices.Contains(listVariants(string(line)), normalized) {
+			return nil, newDamagedError("%s is altered at offset %d", l.getBatchPath(0), at.getOffset())
+		}
+		lines = append(lines, string(line))
 	}
-	return append(lines, string(line)), err
+	return lines, nil
 }

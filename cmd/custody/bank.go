@@ -32,8 +32,9 @@ type ledgerFlags struct {
 }
 
 type keyListFlags struct {
-	Keys      string   `required:"" placeholder:"FILE" help:"The bank's keys. Each line is KEYS [sole FROM [UNTIL]] [debits ACCOUNT], with a key ID, a range such as key-{0..99} or a namespace such as merchant-*, and RFC 3339 times."`
-	OtherKeys []string `sep:"none" placeholder:"FILE" help:"The key list of another bank that has or had one of these keys. The command fails if their sole periods overlap. Repeatable."`
+	Keys         string   `required:"" placeholder:"FILE" help:"The bank's keys. Each line is KEYS [sole FROM [UNTIL]] [debits ACCOUNT], with a key ID, a range such as key-{0..99} or a namespace such as merchant-*, and RFC 3339 times."`
+	OtherKeys    []string `sep:"none" xor:"other-banks" placeholder:"FILE" help:"The key list of another bank that has or had one of these keys. The command fails if their sole periods overlap. Repeatable."`
+	NoOtherBanks bool     `xor:"other-banks" help:"State that no other bank has or had a sole period of these keys. A new sole period needs this or --other-keys."`
 }
 
 func (f *keyListFlags) loadKeyList(ctx context.Context) (*bank.KeyList, error) {
@@ -46,10 +47,9 @@ func (f *keyListFlags) loadKeyList(ctx context.Context) (*bank.KeyList, error) {
 		if err != nil {
 			return nil, err
 		}
-		if err := keys.CheckDisjoint(other); err != nil {
-			return nil, fmt.Errorf("%s and %s: %w", f.Keys, path, err)
-		}
+		keys.OtherLists = append(keys.OtherLists, other)
 	}
+	keys.HasNoOtherBanks = f.NoOtherBanks
 	return keys, nil
 }
 
@@ -82,8 +82,13 @@ type bankInitCommand struct {
 	VerbatimIDs       bool         `name:"verbatim-ids" help:"State that each line of --paid is exactly one ID, even if it looks quoted or like a row of a table."`
 	FirstLedger       bool         `help:"State that the payment system has never booked a batch, although --paid has messages of payouts that replace nothing."`
 	NoEarlierPayments bool         `required:"" xor:"history" help:"State that the bank has paid no payout of this log before its first ledger."`
-	Booked            string       `and:"successor" placeholder:"FILE" help:"To succeed a lost ledger: the lines of all batches that the payment system has booked. Give --paid or --no-earlier-payments as for the first ledger."`
+	Booked            string       `and:"successor" placeholder:"FILE" help:"To succeed a lost ledger: the lines of all batches that the payment system has booked, in any order, including omitted payouts. Give --paid or --no-earlier-payments as for the first ledger."`
 	LastBatch         int          `and:"successor" placeholder:"N" help:"To succeed a lost ledger: the last batch that the payment system has booked. The next one is N+1."`
+	HistoryHash       string       `xor:"hash" placeholder:"HEX" help:"To succeed a lost ledger: the history hash of that batch, from the payment system. The command verifies --paid, --booked, --refused and --keys against it."`
+	NoHistoryHash     bool         `xor:"hash" help:"State that there is no such hash, or that an earlier version wrote that batch, and that you have checked the files yourself. The journal records it."`
+	Refused           string       `xor:"refusals" placeholder:"FILE" help:"To succeed a lost ledger: the receipts of all refusals up to that batch."`
+	NoRefusals        bool         `xor:"refusals" help:"State that the lost ledger had no refusal. --no-history-hash needs this or --refused."`
+	KeysChanged       bool         `help:"State that --keys is a later list than the one that the history hash covers."`
 }
 
 // openPayments refuses a pipe, since an import cannot be repeated.
@@ -96,14 +101,15 @@ func openPayments(ctx context.Context, path string) (*process.Input, error) {
 }
 
 func (c *bankInitCommand) Run(ctx context.Context) (err error) {
-	config := bank.Config{Bank: c.Bank, HasNoEarlierPayments: c.NoEarlierPayments, HasVerbatimIDs: c.VerbatimIDs, LastBatch: c.LastBatch, IsFirstLedger: c.FirstLedger, PaidPath: c.Paid}
+	config := bank.Config{Bank: c.Bank, HasNoEarlierPayments: c.NoEarlierPayments, HasVerbatimIDs: c.VerbatimIDs, LastBatch: c.LastBatch, IsFirstLedger: c.FirstLedger, PaidPath: c.Paid,
+		HistoryHash: c.HistoryHash, HasNoHistoryHash: c.NoHistoryHash, HasNoRefusals: c.NoRefusals, HasChangedKeys: c.KeysChanged}
 	if config.Policy, err = receipt.LoadPolicy(c.Policy); err != nil {
 		return err
 	}
 	if config.Keys, err = c.KeyList.loadKeyList(ctx); err != nil {
 		return err
 	}
-	for input, path := range map[*io.Reader]string{&config.Paid: c.Paid, &config.Booked: c.Booked} {
+	for input, path := range map[*io.Reader]string{&config.Paid: c.Paid, &config.Booked: c.Booked, &config.Refused: c.Refused} {
 		if path == "" {
 			continue
 		}
@@ -137,8 +143,14 @@ func (c *bankSetKeysCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer ledger.Close()
+	previousBatch := ledger.GetLastBatch()
 	if err := ledger.SetKeys(keys); err != nil {
 		return err
+	}
+	if number := ledger.GetLastBatch(); number > previousBatch {
+		fmt.Fprintf(os.Stderr, "The list permits less than before, so the ledger has written the empty batch %d, which `custody bank accept` lists. "+
+			"Book it after all earlier batches, and before another bank takes over a key.\n", number)
+		printHistoryHash(ledger, number)
 	}
 	_, err = fmt.Printf("The key list has %s.\n", keys)
 	return err
@@ -152,7 +164,9 @@ type epochURLFlags struct {
 type bankRunFlags struct {
 	Ledger                ledgerFlags `embed:""`
 	LastBatch             int         `required:"" placeholder:"N" help:"The last batch that the payment system has taken, by its own records; 0 at first."`
-	HistoryHash           string      `placeholder:"HEX" help:"The history hash that was printed for that batch, by the same records. It reveals a backup that has other batches or refusals under the same numbers."`
+	HistoryHash           string      `xor:"hash" placeholder:"HEX" help:"The history hash that was printed for that batch, by the same records. It reveals a backup that has another history under the same numbers, and is required if N is not 0."`
+	NoHistoryHash         bool        `xor:"hash" help:"State that the payment system has stored no hash of that batch. This risks paying again from a restored ledger, and the journal records it."`
+	UnbookedBatch         []int       `placeholder:"N" help:"State that the payment system has not booked this batch, and has discarded every copy and export of it. The ledger then lists it without its void and returned payouts, for good. Repeatable."`
 	NoUnknownReplacements bool        `help:"State that no payout that --paid gave as an ID is a replacement, except those whose receipts accept has been passed. The ledger keeps the statement."`
 	epochURLFlags
 	Receipts string `arg:"" help:"File with one JSON receipt a line."`
@@ -170,12 +184,20 @@ func (f *bankRunFlags) useLedger(ctx context.Context, use func(*bank.Ledger, io.
 		return err
 	}
 	defer ledger.Close()
-	return use(ledger, receipts, bank.AcceptOptions{LastBatch: f.LastBatch, HistoryHash: f.HistoryHash, EpochURLs: f.From, HasNoUnknownReplacements: f.NoUnknownReplacements})
+	return use(ledger, receipts, bank.AcceptOptions{LastBatch: f.LastBatch, HistoryHash: f.HistoryHash, HasNoHistoryHash: f.NoHistoryHash,
+		UnbookedBatches: f.UnbookedBatch, EpochURLs: f.From, HasNoUnknownReplacements: f.NoUnknownReplacements})
+}
+
+func printHistoryHash(ledger *bank.Ledger, number int) {
+	fmt.Fprintf(os.Stderr, "Batch %d has the history hash %s\n", number, ledger.GetHistoryHash(number))
 }
 
 func printBatches(ledger *bank.Ledger, batches []bank.Batch) error {
 	for _, batch := range batches {
-		fmt.Fprintf(os.Stderr, "Batch %d has the history hash %s\n", batch.Number, ledger.GetHistoryHash(batch.Number))
+		for _, requestID := range ledger.ListOmittedPayouts(batch.Number) {
+			fmt.Fprintf(os.Stderr, "Batch %d omits %q, which is returned at log size %d\n", batch.Number, requestID, ledger.GetReturnLogSize(requestID))
+		}
+		printHistoryHash(ledger, batch.Number)
 		if _, err := fmt.Println(batch.Path); err != nil {
 			return err
 		}
@@ -216,6 +238,8 @@ func (c *bankAcceptCommand) acceptReceipts(ctx context.Context, ledger *bank.Led
 			fmt.Fprintf(report, "%s: line %d: invalid line: %v\n", c.Receipts, decision.Line, decision.Reason)
 		} else if decision.Verdict == bank.Rejected {
 			fmt.Fprintf(report, "%s: line %d: request_id %q is rejected: %v\n", c.Receipts, decision.Line, decision.RequestID, decision.Reason)
+		} else if decision.IsReturned {
+			fmt.Fprintf(report, "%s: line %d: request_id %q was accepted earlier, but has a return and is not paid again\n", c.Receipts, decision.Line, decision.RequestID)
 		}
 	}
 	result, err := ledger.Accept(ctx, receipts, options)

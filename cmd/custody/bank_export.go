@@ -16,7 +16,7 @@ type bankExportCommand struct {
 }
 
 func (*bankExportCommand) Help() string {
-	return "A batch gives the same bytes each time, so book each batch's file only once. " +
+	return "A batch gives the same bytes each time, unless the ledger has since omitted a payout of it, so book each batch's file only once. " +
 		"Exit code 0: the output is whole. Exit code 2: the batch is empty, so there is no file; book only its number. Exit code 1: discard the output."
 }
 

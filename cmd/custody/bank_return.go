@@ -1,11 +1,9 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 
@@ -54,12 +52,25 @@ func (c *bankReturnCommand) Run(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	output := bufio.NewWriter(os.Stdout)
-	fmt.Fprintf(output, "Returns recorded now: %d, earlier: %d. Each permits one replacement that is logged after it.\n", newCount, len(c.RequestIDs)-newCount)
-	for _, requestID := range c.RequestIDs {
+	return printReturns(ledger, c.RequestIDs, newCount)
+}
+
+func printReturns(ledger *bank.Ledger, requestIDs []string, newCount int) error {
+	var lines strings.Builder
+	conclusion := " Each permits one replacement that is logged after it."
+	for _, requestID := range requestIDs {
 		if logSize := ledger.GetReturnLogSize(requestID); logSize > 0 {
-			fmt.Fprintf(output, "%q is returned at log size %d\n", requestID, logSize)
+			fmt.Fprintf(&lines, "%q is returned at log size %d\n", requestID, logSize)
+		}
+		reason, err := ledger.CheckReplaceable(requestID)
+		if err != nil {
+			return fmt.Errorf("the returns are recorded, so repeat the command to print them: %w", err)
+		}
+		if reason != nil {
+			conclusion = ""
+			fmt.Fprintf(&lines, "The return of %q permits no replacement: %v\n", requestID, reason)
 		}
 	}
-	return output.Flush()
+	_, err := fmt.Printf("Returns recorded now: %d, earlier: %d.%s\n%s", newCount, len(requestIDs)-newCount, conclusion, &lines)
+	return err
 }

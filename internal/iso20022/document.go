@@ -59,24 +59,29 @@ type document struct {
 	path      []byte
 	open      []openElement
 	text      []byte
+
+	// root is the file's first element, and envelopeDepth counts the open elements around the Document.
+	root          xml.Name
+	envelopeDepth int
+	hasEnvelope   bool
 }
 
 // openDocument reads up to the start tag of the message, which is the root's only child.
 // messageType must match the end of the namespace, and description names the accepted types.
-func openDocument(input io.Reader, messageType *regexp.Regexp, messageName, description string) (*document, error) {
+// readRoot returns the start tag that must be the Document.
+func openDocument(input io.Reader, readRoot func(*document) (xml.StartElement, error), messageType *regexp.Regexp, messageName, description string) (*document, error) {
 	text, err := decodeText(input)
 	if err != nil {
 		return nil, err
 	}
 	d := &document{tokens: newTokenReader(text)}
 	d.decoder = xml.NewTokenDecoder(d.tokens)
-	root, err := d.readTag()
+	start, err := readRoot(d)
 	if errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("it has no XML element, expected %s", description)
 	} else if err != nil {
 		return nil, err
 	}
-	start, _ := root.(xml.StartElement) // The decoder refuses an end tag here.
 	d.namespace = start.Name.Space
 	if actualType, isISO := strings.CutPrefix(d.namespace, namespacePrefix); start.Name.Local != "Document" || !isISO || !messageType.MatchString(actualType) {
 		return nil, fmt.Errorf("its root is %.64q in the namespace %.128q, expected %s", start.Name.Local, d.namespace, description)
@@ -86,6 +91,16 @@ func openDocument(input io.Reader, messageType *regexp.Regexp, messageName, desc
 		err = fmt.Errorf("line %d: Document does not start with %s", d.tokens.line, messageName)
 	}
 	return d, err
+}
+
+func (d *document) readRoot() (xml.StartElement, error) {
+	root, err := d.readTag()
+	start, _ := root.(xml.StartElement) // The decoder refuses an end tag here.
+	return start, err
+}
+
+func (d *document) newDirectiveError() error {
+	return fmt.Errorf("line %d has a document type declaration, which ISO 20022 does not permit", d.tokens.line)
 }
 
 // decodeText follows a byte-order mark, and otherwise the XML declaration. A declaration that is
@@ -115,7 +130,7 @@ func (d *document) readTag() (xml.Token, error) {
 		}
 		switch data := token.(type) {
 		case xml.Directive:
-			return nil, fmt.Errorf("line %d has a document type declaration, which ISO 20022 does not permit", d.tokens.line)
+			return nil, d.newDirectiveError()
 		case xml.CharData:
 			if d.text = append(d.text, data...); len(d.text) > maxTokenSize {
 				return nil, fmt.Errorf("line %d has a text of more than %d bytes", d.tokens.line, maxTokenSize)
@@ -188,6 +203,9 @@ func (d *document) readEnd() error {
 		}
 		if start, isStart := tag.(xml.StartElement); isStart {
 			return fmt.Errorf("line %d: %.64s follows the end of the message, but a file has only one", d.tokens.line, start.Name.Local)
+		}
+		if d.hasEnvelope {
+			return d.readEnvelopeEnd()
 		}
 	}
 }

@@ -52,7 +52,7 @@ type InitiationReader struct {
 
 // NewInitiationReader reads the start of the document.
 func NewInitiationReader(input io.Reader) (*InitiationReader, error) {
-	opened, err := openDocument(input, initiationTypes, "CstmrCdtTrfInitn", "ISO 20022 pain.001.001.03 or pain.001.001.09")
+	opened, err := openDocument(input, (*document).readRoot, initiationTypes, "CstmrCdtTrfInitn", "ISO 20022 pain.001.001.03 or pain.001.001.09")
 	if err != nil {
 		return nil, err
 	}

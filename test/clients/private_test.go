@@ -33,6 +33,7 @@ func formatPrivateRow(requestID, replacesID string, pairs ...string) string {
 
 // platform runs the commands of a platform and of its bank in the directory of their cluster.
 type platform struct {
+	historyHashes cluster.HistoryHashes
 	*cluster.Cluster
 	t         testing.TB
 	directory string
@@ -53,7 +54,7 @@ func (p *platform) runCommand(expectedCode int, expectedText, line string) (stdo
 	if strings.HasPrefix(line, "sign") || strings.HasPrefix(line, "cancel") {
 		command.Arguments = append(command.Arguments, "--gateway", p.Manifest.Gateway.URL, "--token-file", "gateway/token", "--policy", "policy.txt")
 	}
-	result := command.Run(p.t)
+	result := p.historyHashes.RunCommand(p.t, command)
 	if result.ExitCode != expectedCode || !strings.Contains(result.Stdout+result.Stderr, expectedText) {
 		p.t.Fatalf("%s: result is %+v, expected exit code %d and %q", line, result, expectedCode, expectedText)
 	}

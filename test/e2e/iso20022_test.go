@@ -14,7 +14,7 @@ import (
 
 // checkInitiationGoesThroughClusterAndLedger signs a pain.001 file, exports its batch, and replaces a payout that a pacs.004 file returns.
 func checkInitiationGoesThroughClusterAndLedger(t *testing.T, p *platform) {
-	p.runCommand([]int{0}, "bank", "set-keys", "--state", "ledger", "--keys", p.writeFile("keys.txt", []byte("key-1 debits "+isotest.DebtorIBAN+"\n")))
+	p.runCommand([]int{0}, "bank", "set-keys", "--state", "ledger", "--keys", p.writeFile("keys.txt", []byte("key-0\nkey-1 debits "+isotest.DebtorIBAN+"\n")))
 	input := p.writeFile("run.xml", []byte(isotest.FormatInitiation("1012.50", isotest.FormatTransfer("run-1", "12.50"), isotest.FormatTransfer("run-2", "1000"))))
 	p.callGateway([]int{0}, "sign", "--key", "key-1", "--out", "run.receipts", input)
 	p.acceptReceipt("run.receipts", 0)

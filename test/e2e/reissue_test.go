@@ -33,6 +33,7 @@ type platform struct {
 	running               *cluster.Cluster
 	directory, gatewayURL string
 	debts                 []receipt.Payout
+	historyHashes         cluster.HistoryHashes
 	// returnedIDs lists the payouts whose money came back.
 	returnedIDs []string
 	// partialPaymentCounts maps a debt's reference to the number of payments that precede that of its remainder.
@@ -81,7 +82,7 @@ func (p *platform) runCommand(expectedCodes []int, arguments ...string) cluster.
 	p.Helper()
 	command := cluster.NewCommand(p, arguments...)
 	command.Directory = p.directory
-	result := command.Run(p)
+	result := p.historyHashes.RunCommand(p, command)
 	if !slices.Contains(expectedCodes, result.ExitCode) {
 		p.Fatalf("%q: exit code %d, expected one of %v\n%s%s", arguments, result.ExitCode, expectedCodes, result.Stdout, result.Stderr)
 	}

@@ -126,12 +126,12 @@ func checkFixture(t *testing.T, archivePath string, basePort int) {
 	c.applyProposal("unfreeze-keys", "key-2")
 	c.Sign(t, cluster.NewRequest(2))
 
-	rejection := cluster.NewCommand(t, "bank", "accept", "--state", "ledger", "--last-batch", "2", "void.jsonl")
+	rejection := cluster.NewCommand(t, "bank", "accept", "--state", "ledger", "--last-batch", "2", "--no-history-hash", "void.jsonl")
 	rejection.Directory = c.directory
 	if result := rejection.Run(t); result.ExitCode != 2 || !strings.Contains(result.Stderr, "void") {
 		t.Errorf("the void payout gives %+v, expected a rejection", result)
 	}
-	listed := c.runCustody("bank", "accept", "--state", "ledger", "--last-batch", "2", "receipts.jsonl")
+	listed := c.runCustody("bank", "accept", "--state", "ledger", "--last-batch", "2", "--no-history-hash", "receipts.jsonl")
 	batch := string(assert.RequireValue(os.ReadFile(filepath.Join(c.directory, "ledger", "batches", "3.jsonl"))))
 	if listed != "ledger/batches/3.jsonl\n" || strings.Count(batch, "\n") != 1 || !strings.Contains(batch, `"request_id":"last"`) {
 		t.Errorf("the ledger lists %q, and batch 3 is %q; expected only that batch, with only the last payout", listed, batch)

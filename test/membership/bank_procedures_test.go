@@ -2,7 +2,6 @@ package membership
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -22,12 +21,10 @@ type documentedBank struct {
 	*paymentSystem
 	name, keysFile string
 	// history holds the options of the first init that describe earlier payments.
-	history     []string
-	historyHash string
-	bookedLines []byte
+	history []string
 	// returnSizes maps the ID of a returned payout to the log size of its return.
-	returnSizes  map[string]string
-	refusedFiles []string
+	returnSizes map[string]string
+	refusedFile string
 }
 
 func (b *documentedBank) buildInitArguments(options ...string) []string {
@@ -39,28 +36,11 @@ func (f *fixture) createDocumentedBank(name, keys string, history ...string) *do
 		paymentSystem: &paymentSystem{fixture: f, ledger: f.allocatePath(name)},
 		name:          name, keysFile: f.writeFile("keys", keys), history: history, returnSizes: map[string]string{},
 	}
-	f.runCommand(b.buildInitArguments(history...)...)
+	if strings.Contains(keys, " sole ") {
+		f.requireResult(1, "--no-other-banks", b.buildInitArguments(history...)...)
+	}
+	f.runCommand(append(b.buildInitArguments(history...), "--no-other-banks")...)
 	return b
-}
-
-// runAndBook runs accept or refuse, and books the listed batches.
-func (b *documentedBank) runAndBook(expectedCode int, expectedText string, arguments ...string) {
-	b.t.Helper()
-	arguments = append([]string{"bank", arguments[0], "--state", b.ledger, "--last-batch", fmt.Sprintf("%06d", b.lastBatch)}, arguments[1:]...)
-	if b.historyHash != "" {
-		arguments = append(arguments, "--history-hash", b.historyHash)
-	}
-	result := cluster.NewCommand(b.t, arguments...).Run(b.t)
-	if result.ExitCode != expectedCode || !strings.Contains(result.Stderr, expectedText) {
-		b.t.Fatalf("%q: result is %+v, expected exit code %d and %q", arguments, result, expectedCode, expectedText)
-	}
-	for _, path := range b.bookBatches(result.Stdout) {
-		_, rest, isPrinted := strings.Cut(result.Stderr, fmt.Sprintf("Batch %d has the history hash ", b.lastBatch))
-		if !isPrinted {
-			b.t.Fatalf("%q has no history hash of batch %d", result.Stderr, b.lastBatch)
-		}
-		b.historyHash, b.bookedLines = strings.Fields(rest)[0], append(b.bookedLines, assert.RequireValue(os.ReadFile(path))...)
-	}
 }
 
 func (b *documentedBank) acceptWithKeys(receiptsFile string, expectedCode int, expectedText string) {
@@ -87,7 +67,7 @@ func (b *documentedBank) restoreBackup(backup string) {
 }
 
 func (b *documentedBank) repeatChanges() {
-	b.runCommand("bank", "set-keys", "--state", b.ledger, "--keys", b.keysFile)
+	b.runCommand("bank", "set-keys", "--state", b.ledger, "--keys", b.keysFile, "--no-other-banks")
 	for requestID, logSize := range b.returnSizes {
 		b.runCommand("bank", "return", "--state", b.ledger, "--log-size", logSize, requestID)
 	}
@@ -95,13 +75,17 @@ func (b *documentedBank) repeatChanges() {
 
 func (b *documentedBank) createSuccessor() {
 	cluster.RequireNoError(b.t, os.RemoveAll(b.ledger))
-	booked := []string{"--booked", b.writeFile("booked", string(b.bookedLines)), "--last-batch", strconv.Itoa(b.lastBatch)}
+	booked := []string{"--booked", b.writeFile("booked", b.bookedLines), "--last-batch", strconv.Itoa(b.lastBatch)}
 	b.requireResult(1, "--paid", b.buildInitArguments(booked...)...)
-	b.runCommand(b.buildInitArguments(append(booked, b.history...)...)...)
-	b.repeatChanges()
-	for _, receiptsFile := range b.refusedFiles {
-		b.runAndBook(0, "are refused", "refuse", receiptsFile)
+	booked = append(booked, b.history...)
+	b.requireResult(1, "--history-hash is missing", b.buildInitArguments(booked...)...)
+	booked = append(booked, "--history-hash", b.historyHash)
+	if b.refusedFile != "" {
+		b.requireResult(1, "had other refusals", b.buildInitArguments(booked...)...)
+		booked = append(booked, "--refused", b.refusedFile)
 	}
+	b.runCommand(b.buildInitArguments(booked...)...)
+	b.repeatChanges()
 }
 
 func TestBankProceduresPayEachDebtOnce(t *testing.T) {
@@ -143,7 +127,7 @@ func checkBankProcedures(t *testing.T, isPrivate bool) {
 	newBank.acceptWithKeys(misdirected, 2, "not in this bank's key list")
 	newBackup := newBank.takeBackup()
 	newBank.runAndBook(0, `"misdirected" and its replacements are refused`, "refuse", misdirected)
-	newBank.refusedFiles = []string{misdirected}
+	newBank.refusedFile = misdirected
 	fresh := signRow("fresh", "misdirected", oldName, "")
 
 	// Move a key.

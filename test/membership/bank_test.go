@@ -7,7 +7,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -68,40 +67,54 @@ func formatPrivateRow(requestID, debt, bankName, replaces string) string {
 // paymentSystem follows docs/banks.md with the policy of epoch 0.
 type paymentSystem struct {
 	*fixture
-	ledger    string
-	lastBatch int
-	payouts   []receipt.Payout
+	ledger      string
+	lastBatch   int
+	historyHash string
+	bookedLines string
+	payouts     []receipt.Payout
 }
 
 func (f *fixture) createBank(name, keys string) *paymentSystem {
 	b := &paymentSystem{fixture: f, ledger: f.allocatePath(name)}
-	f.runCommand("bank", "init", "--state", b.ledger, "--policy", f.Manifest.PolicyFile, "--bank", name, "--keys", f.writeFile("keys", keys), "--no-earlier-payments")
+	f.runCommand("bank", "init", "--state", b.ledger, "--policy", f.Manifest.PolicyFile, "--bank", name, "--keys", f.writeFile("keys", keys), "--no-earlier-payments", "--no-other-banks")
 	return b
 }
 
-func (b *paymentSystem) buildAcceptArguments(receiptsFile string) []string {
-	return []string{"bank", "accept", "--state", b.ledger, "--last-batch", strconv.Itoa(b.lastBatch), receiptsFile}
+func (b *paymentSystem) buildRunArguments(command string, options ...string) []string {
+	if b.historyHash != "" {
+		options = append(slices.Clip(options), "--history-hash", b.historyHash)
+	}
+	return append([]string{"bank", command, "--state", b.ledger, "--last-batch", fmt.Sprintf("%06d", b.lastBatch)}, options...)
 }
 
 func (b *paymentSystem) acceptFile(receiptsFile string, expectedCode int, expectedText string, flags ...string) {
 	b.t.Helper()
-	b.bookBatches(b.requireResult(expectedCode, expectedText, append(b.buildAcceptArguments(receiptsFile), flags...)...))
+	b.runAndBook(expectedCode, expectedText, "accept", append(flags, receiptsFile)...)
 }
 
-// bookBatches takes the standard output of a run, and returns the paths that it lists.
-func (b *paymentSystem) bookBatches(output string) (paths []string) {
+// runAndBook runs accept or refuse, and books the listed batches.
+func (b *paymentSystem) runAndBook(expectedCode int, expectedText, command string, options ...string) {
 	b.t.Helper()
-	for path := range strings.Lines(output) {
+	arguments := b.buildRunArguments(command, options...)
+	result := cluster.NewCommand(b.t, arguments...).Run(b.t)
+	if result.ExitCode != expectedCode || !strings.Contains(result.Stderr, expectedText) {
+		b.t.Fatalf("%q: result is %+v, expected exit code %d and %q", arguments, result, expectedCode, expectedText)
+	}
+	for path := range strings.Lines(result.Stdout) {
 		b.lastBatch++
 		if expected := filepath.Join(b.ledger, "batches", fmt.Sprint(b.lastBatch, ".jsonl")); path != expected+"\n" {
 			b.t.Fatalf("listed batch is %q, expected %q", path, expected)
 		}
 		for line := range strings.Lines(string(assert.RequireValue(os.ReadFile(strings.TrimSpace(path))))) {
+			b.bookedLines += line
 			b.payouts = append(b.payouts, assert.RequireValue(receipt.ParseRecord([]byte(strings.TrimSpace(line)))))
 		}
-		paths = append(paths, strings.TrimSpace(path))
+		_, rest, isPrinted := strings.Cut(result.Stderr, fmt.Sprintf("Batch %d has the history hash ", b.lastBatch))
+		if !isPrinted {
+			b.t.Fatalf("%q has no history hash of batch %d", result.Stderr, b.lastBatch)
+		}
+		b.historyHash = strings.Fields(rest)[0]
 	}
-	return paths
 }
 
 // signAsThief uses a copy of the gateway's submitter key in an SDK client of its own.
@@ -225,7 +238,7 @@ func (f *fixture) checkKilledAndConcurrentRuns(endpoint *cluster.Endpoint) {
 	for round := range roundCount {
 		var runs sync.WaitGroup
 		for run := range 2 {
-			command := exec.Command(cluster.GetBinary(f.t), b.buildAcceptArguments(f.writeFile("part", strings.Join(lines[:(2*round+run+1)*rowCount/(2*roundCount)], "")))...)
+			command := exec.Command(cluster.GetBinary(f.t), b.buildRunArguments("accept", f.writeFile("part", strings.Join(lines[:(2*round+run+1)*rowCount/(2*roundCount)], "")))...)
 			cluster.RequireNoError(f.t, command.Start())
 			if run == 0 {
 				time.AfterFunc(runDuration*time.Duration(round+1)/roundCount, func() { _ = command.Process.Kill() })

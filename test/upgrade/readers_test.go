@@ -30,7 +30,8 @@ type readers struct {
 	*run
 	keyID string
 	// payoutRows has one row for each call of checkCommands, and the ledger one batch.
-	payoutRows []string
+	payoutRows    []string
+	historyHashes cluster.HistoryHashes
 }
 
 func (r *run) newReaders() *readers {
@@ -48,6 +49,10 @@ func (r *run) requireOutput(v version, pattern string, arguments ...string) {
 	}
 }
 
+func (r *readers) acceptReceipts(v version, lastBatch int, path string) cluster.Result {
+	return r.historyHashes.RunCommand(r.t, r.newCommand(v, "bank", "accept", "--state", "ledger", "--last-batch", strconv.Itoa(lastBatch), path))
+}
+
 // checkCommands takes one payout through every command of v.
 func (r *readers) checkCommands(v version) {
 	r.logStep("running the commands of the %s version", v)
@@ -56,7 +61,9 @@ func (r *readers) checkCommands(v version) {
 	requestID := r.signPayout(v)
 	r.requireOutput(v, requestID, "verify", "--policy", "policy.txt", "--payouts", "receipts.jsonl")
 	batchPath := fmt.Sprintf("ledger/batches/%d.jsonl", lastBatch+1)
-	r.requireOutput(v, "^"+batchPath+"\n$", "bank", "accept", "--state", "ledger", "--last-batch", strconv.Itoa(lastBatch), "receipts.jsonl")
+	if result := r.acceptReceipts(v, lastBatch, "receipts.jsonl"); result.ExitCode != 0 || result.Stdout != batchPath+"\n" {
+		r.t.Fatalf("accept of the %s version gives %+v, expected exit code 0 and %s", v, result, batchPath)
+	}
 	if batch := assert.RequireValue(os.ReadFile(r.getPath(batchPath))); bytes.Count(batch, []byte("\n")) != 1 || !bytes.Contains(batch, []byte(requestID)) {
 		r.t.Errorf("%s is %q, expected only payout %s", batchPath, batch, requestID)
 	}
@@ -87,7 +94,7 @@ func (r *readers) checkVoid() {
 	}
 	cluster.RequireNoError(r.t, os.WriteFile(r.getPath("void.jsonl"), append(assert.RequireValue(json.Marshal(signed)), '\n'), 0o600))
 	r.applyProposal(current, "void-payouts", submitterID, "--since", since)
-	result := r.newCommand(current, "bank", "accept", "--state", "ledger", "--last-batch", strconv.Itoa(len(r.payoutRows)), "void.jsonl").Run(r.t)
+	result := r.acceptReceipts(current, len(r.payoutRows), "void.jsonl")
 	if result.ExitCode != 2 || result.Stdout != "" || !strings.Contains(result.Stderr, "is void") {
 		r.t.Errorf("accepting the void payout gives %+v, expected exit code 2 and no batch", result)
 	}

@@ -73,10 +73,10 @@ func FormatInitiation(sum string, transfers ...string) string {
 `, len(transfers), sum, DebtorIBAN, Bank, strings.Join(transfers, ""))
 }
 
-// FormatReturn returns a TxInf in EUR. It omits an empty identifier.
+// FormatReturn returns a TxInf in EUR that was paid to CreditorIBAN. It omits an empty identifier.
 func FormatReturn(instructionID, endToEndID, amount string) string {
 	text := fmt.Sprintf(`<TxInf><OrgnlInstrId>%s</OrgnlInstrId><OrgnlEndToEndId>%s</OrgnlEndToEndId><RtrdIntrBkSttlmAmt Ccy="EUR">%s</RtrdIntrBkSttlmAmt>`+
-		"<RtrRsnInf><Rsn><Cd>AC04</Cd></Rsn></RtrRsnInf></TxInf>\n", instructionID, endToEndID, amount)
+		"<RtrRsnInf><Rsn><Cd>AC04</Cd></Rsn></RtrRsnInf><OrgnlTxRef><CdtrAcct><Id><IBAN>%s</IBAN></Id></CdtrAcct></OrgnlTxRef></TxInf>\n", instructionID, endToEndID, amount, CreditorIBAN)
 	return strings.NewReplacer("<OrgnlInstrId></OrgnlInstrId>", "", "<OrgnlEndToEndId></OrgnlEndToEndId>", "").Replace(text)
 }
 
