@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -42,6 +43,13 @@ func (c *Client) CancelRequest(ctx context.Context, request Request) (CancelResu
 	}
 	startedAt := time.Now()
 	result := c.runRequest(ctx, protocol.KindCancellations, request)
+	if result.Err != nil && result.Err.Code == CodeCancelled && c.engine.NeedsCanonicalCancellation(request.RequestID) {
+		ctx, cancel := context.WithDeadline(ctx, startedAt.Add(CallTimeout))
+		defer cancel()
+		if err := c.cancelCanonicalForm(ctx, request); err != nil {
+			return CancelResult{}, err
+		}
+	}
 	if result.Err == nil {
 		return CancelResult{Receipt: result.Receipt}, nil
 	}
@@ -58,6 +66,25 @@ func (c *Client) CancelRequest(ctx context.Context, request Request) (CancelResu
 		}
 	}
 	return CancelResult{}, result.Err
+}
+
+// cancelCanonicalForm returns nil once no spelling of the cancelled UUID of request can be signed. Under the rules of
+// version 5, a cancellation from before them covers the other spellings only if it has the canonical one.
+func (c *Client) cancelCanonicalForm(ctx context.Context, request Request) *Error {
+	canonical := Request{RequestID: receipt.CanonicalizeRequestID(request.RequestID), KeyID: request.KeyID}
+	switch err := c.runRequest(ctx, protocol.KindCancellations, canonical).Err; {
+	case err != nil && (err.Code == CodeCancelled || err.Code == CodeRequestIDConflict && err.LoggedRequestID == request.RequestID):
+		return nil
+	case err != nil && err.Code == CodeForbidden:
+		return Errorf(CodeForbidden, "request_id is cancelled only in this spelling until the rules of version 6 are active, because the cancellation of %s is refused: %w", canonical.RequestID, err)
+	case err != nil && err.Code != CodeRequestIDConflict:
+		return err
+	}
+	// Another spelling was logged since the first answer. The parties now name it.
+	if repeated := c.runRequest(ctx, protocol.KindCancellations, request); repeated.Err == nil || repeated.Err.Code != CodeCancelled {
+		return cmp.Or(repeated.Err, Errorf(CodeUnavailable, "the parties have given two answers for request_id; repeat the call"))
+	}
+	return nil
 }
 
 // GetReceipt returns a verified receipt for the logged request with requestID,

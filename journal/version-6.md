@@ -14,3 +14,19 @@ written before any rule was built.
 | A new cluster starts with the newest rules. An existing genesis still starts at version 4. | |
 
 A rule against the halt after five wrong clocks is also planned for this version, and is not built yet.
+
+Two rules were added while the others were built:
+
+- `copy-grants` lets the parties copy a replaced submitter's grants (`followup-replace-submitter-too-large`).
+- An envelope counts as at least one position of the snapshot schedule for each 2 KiB. Before, 512 MiB of large messages could follow the last snapshot, and a wiped party had to replay them.
+
+## A new cluster
+
+The set-up ended with an activation, and a cluster whose operators omitted it kept the wrong answers of version 4. These were the options:
+
+- **Refuse to create keys before the activation.** Only the commands could check that, and the step would remain.
+- **Collect approvals during the set-up.** An approval covers the cluster ID, so it can be made only after the genesis is confirmed. That is the same step again.
+- **Name the version in the genesis.** This was chosen. The cluster ID and the fingerprint cover it, and all seven parties confirm that, which exceeds the five approvals of an activation.
+
+The identity in entry 0 gets version 2 and one more byte. The digest of the keys, which the ceremonies compare, does not change. No earlier program can read such a cluster.
+`custody dev` still writes a genesis without a version and activates at each start, so that tests can choose the rules and run a release's programs.

@@ -194,7 +194,7 @@ func (c *setupConfirmCommand) Run() error {
 	if err := descriptor.CheckIncluded(genesis); err != nil {
 		return err
 	}
-	fmt.Fprintf(os.Stderr, "origin   %s\n", genesis.Origin)
+	fmt.Fprintf(os.Stderr, "origin   %s\nrules    version %d at the start\n", genesis.Origin, genesis.GetFirstRules())
 	for _, id := range protocol.AllParties.ListMembers() {
 		fmt.Fprintf(os.Stderr, "%s  %s  %s\n", id, genesis.GetParty(id).Address, genesis.GetParty(id).PublicURL)
 	}

@@ -19,15 +19,17 @@ import (
 const maxOriginSize = 255
 
 type genesisFile struct {
-	Version int              `json:"version"`
-	Origin  string           `json:"origin"`
-	Parties []protocol.Party `json:"parties"`
-	Epochs  []epochs.Proof   `json:"epochs,omitempty"`
+	Version int    `json:"version"`
+	Origin  string `json:"origin"`
+	// FirstRules is absent from the file of a cluster that started with the rules of version 4 or earlier.
+	FirstRules uint8            `json:"first_rules_version,omitempty"`
+	Parties    []protocol.Party `json:"parties"`
+	Epochs     []epochs.Proof   `json:"epochs,omitempty"`
 }
 
 // MarshalGenesis returns the text of a genesis file, with the proofs of all later epochs.
 func MarshalGenesis(genesis *protocol.Membership) []byte {
-	return MarshalJSON(genesisFile{FormatVersion, genesis.Origin, genesis.GetEpoch(0).Parties[:], epochs.ListProofs(genesis)})
+	return MarshalJSON(genesisFile{FormatVersion, genesis.Origin, genesis.GetEpoch(0).FirstRules, genesis.GetEpoch(0).Parties[:], epochs.ListProofs(genesis)})
 }
 
 // ParseGenesis decodes and validates a genesis file. It returns the last epoch that the file proves.
@@ -39,7 +41,7 @@ func ParseGenesis(data []byte) (*protocol.Membership, error) {
 	if len(file.Parties) != protocol.PartyCount {
 		return nil, fmt.Errorf("parties has %d elements, expected %d", len(file.Parties), protocol.PartyCount)
 	}
-	genesis := &protocol.Membership{Origin: file.Origin, Parties: [protocol.PartyCount]protocol.Party(file.Parties)}
+	genesis := &protocol.Membership{Origin: file.Origin, Parties: [protocol.PartyCount]protocol.Party(file.Parties), FirstRules: file.FirstRules}
 	if err := ValidateGenesis(genesis); err != nil {
 		return nil, err
 	}
@@ -54,6 +56,11 @@ func LoadGenesis(path string) (*protocol.Membership, error) { return LoadFile(pa
 func ValidateGenesis(genesis *protocol.Membership) error {
 	if err := ValidateOrigin(genesis.Origin); err != nil {
 		return err
+	}
+	if genesis.FirstRules != 0 {
+		if err := protocol.CheckFirstRules(genesis.FirstRules); err != nil {
+			return err
+		}
 	}
 	owners := make(map[string]string)
 	for _, id := range protocol.AllParties.ListMembers() {

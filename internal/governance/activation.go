@@ -28,6 +28,11 @@ func NeedsActivation(blockVersion uint8) bool {
 	return blockVersion >= kindSpecs[KindActivateRules].firstRules
 }
 
+// NeedsActivationIn is NeedsActivation for the cluster of membership. All seven parties have confirmed the rules that its genesis names.
+func NeedsActivationIn(membership *protocol.Membership, blockVersion uint8) bool {
+	return NeedsActivation(blockVersion) && blockVersion != membership.GetFirstRules()
+}
+
 // FindActivation returns the proposal of envelope if it activates rules that this program
 // knows in the epoch of membership, and otherwise nil. It verifies no signature of any
 // other kind of proposal.

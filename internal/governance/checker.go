@@ -66,6 +66,9 @@ func (c *Checker) CheckEntry(entry []byte) error {
 			return fmt.Errorf("entry of type %d follows %w", entryType, err)
 		}
 	}
+	if c.state != nil && entryType != receipt.TypeRules && c.state.rulesVersion < c.GetGenesis().FirstRules {
+		return fmt.Errorf("entry of type %d precedes the rules of block version %d, with which the genesis starts", entryType, c.GetGenesis().FirstRules)
+	}
 	body := entry[receipt.EntryHeaderSize:]
 	switch entryType {
 	case receipt.TypeRequest:
@@ -114,7 +117,7 @@ func (c *Checker) checkRules(body []byte) error {
 	if len(body) != 1 {
 		return fmt.Errorf("rules entry has a body of %d bytes, expected 1", len(body))
 	}
-	if NeedsActivation(body[0]) {
+	if NeedsActivationIn(c.state.membership, body[0]) {
 		c.unapprovedVersion = body[0]
 	}
 	return c.state.StartRules(body[0])

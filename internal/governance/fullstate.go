@@ -31,7 +31,7 @@ func (s *State) IsApplied(digest protocol.Digest) bool { return s.applied[digest
 // Compress returns a DEFLATE stream of the cluster's identity (2 + n) and the state's parts of a snapshot.
 func (p Permissions) Compress() []byte {
 	var builder cryptobyte.Builder
-	builder.AddUint16LengthPrefixed(func(child *cryptobyte.Builder) { child.AddBytes(p.state.membership.GetEpoch(0).MarshalIdentity()) })
+	builder.AddUint16LengthPrefixed(func(child *cryptobyte.Builder) { child.AddBytes(p.state.membership.MarshalGenesisIdentity()) })
 	p.state.MarshalPermissions(&builder)
 	p.state.MarshalMemberships(&builder)
 	p.state.MarshalRules(&builder)

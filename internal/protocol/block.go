@@ -37,7 +37,7 @@ const (
 	// replacement to follow its first payout. Five operators activate it.
 	BlockVersion5 = 5
 	// BlockVersion6 finds every spelling of an earlier UUID too, and restricts who may replace
-	// a payout. docs/design/upgrades.md lists all its rules. Five operators activate it.
+	// a payout. docs/reference/governance.md lists all its rules. Five operators activate it.
 	BlockVersion6 = 6
 	// MinProposedBlockVersion is the lowest version that a party proposes or notarizes.
 	// Blocks of earlier versions are still parsed, finalized and applied.

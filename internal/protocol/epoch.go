@@ -122,7 +122,7 @@ func (m *Membership) MarshalEpochEntry(timestampMS uint64, last Switch) []byte {
 // MarshalStartEntry returns the first log entry of the epoch of m.
 func (m *Membership) MarshalStartEntry(timestampMS uint64) []byte {
 	if m.Epoch == 0 {
-		return append(binary.BigEndian.AppendUint64([]byte{receipt.TypeGenesis}, timestampMS), m.MarshalIdentity()...)
+		return append(binary.BigEndian.AppendUint64([]byte{receipt.TypeGenesis}, timestampMS), m.MarshalGenesisIdentity()...)
 	}
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte{receipt.TypeEpochStart}, timestampMS), m.Epoch)
 }

@@ -13,7 +13,9 @@ import (
 
 const (
 	identityVersion = 1
-	publicKeySize   = 32
+	// identityVersionWithRules is that of a genesis with FirstRules, which follows the keys.
+	identityVersionWithRules = 2
+	publicKeySize            = 32
 )
 
 // Party holds the public keys and addresses of one party.
@@ -43,6 +45,8 @@ type Membership struct {
 	// Origin is the log's checkpoint origin and the name of the log key.
 	Origin  string
 	Parties Parties
+	// FirstRules is the version of the first block, or 0 for MinProposedBlockVersion. Only a genesis has it.
+	FirstRules uint8
 
 	// The remaining fields are zero in the genesis.
 	Epoch    uint32
@@ -97,7 +101,34 @@ func (m *Membership) MarshalIdentity() []byte {
 	return identity
 }
 
-// ParseIdentity decodes the output of MarshalIdentity into a Genesis without
+// MarshalGenesisIdentity returns the identity of epoch 0 with its FirstRules, which entry 0 and the cluster ID cover.
+func (m *Membership) MarshalGenesisIdentity() []byte {
+	genesis := m.GetEpoch(0)
+	identity := genesis.MarshalIdentity()
+	if genesis.FirstRules == 0 {
+		return identity
+	}
+	identity[0] = identityVersionWithRules
+	return append(identity, genesis.FirstRules)
+}
+
+// GetFirstRules returns the lowest version of a block that a party of this cluster proposes or notarizes.
+func (m *Membership) GetFirstRules() uint8 {
+	return max(m.GetEpoch(0).FirstRules, MinProposedBlockVersion)
+}
+
+// CheckFirstRules returns an error unless a genesis can have blockVersion as its FirstRules.
+func CheckFirstRules(blockVersion uint8) error {
+	switch {
+	case blockVersion > MaxBlockVersion:
+		return fmt.Errorf("the cluster starts with %w", &UnknownRulesError{blockVersion})
+	case blockVersion < BlockVersion6:
+		return fmt.Errorf("the genesis names the rules of version %d, expected at least %d", blockVersion, BlockVersion6)
+	}
+	return nil
+}
+
+// ParseIdentity decodes the output of MarshalIdentity or MarshalGenesisIdentity into a Genesis without
 // addresses. The result aliases identity.
 func ParseIdentity(identity []byte) (*Membership, error) {
 	input := cryptobyte.String(identity)
@@ -106,8 +137,8 @@ func ParseIdentity(identity []byte) (*Membership, error) {
 	if !input.ReadUint8(&version) || !input.ReadUint8LengthPrefixed(&origin) {
 		return nil, errors.New("cluster identity is truncated")
 	}
-	if version != identityVersion {
-		return nil, fmt.Errorf("cluster identity has version %d, expected %d", version, identityVersion)
+	if version != identityVersion && version != identityVersionWithRules {
+		return nil, fmt.Errorf("cluster identity has version %d, expected %d or %d", version, identityVersion, identityVersionWithRules)
 	}
 	genesis := &Membership{Origin: string(origin)}
 	for i := range genesis.Parties {
@@ -115,6 +146,14 @@ func ParseIdentity(identity []byte) (*Membership, error) {
 			if !input.ReadBytes(key, publicKeySize) {
 				return nil, fmt.Errorf("cluster identity is truncated in the keys of party %d", i+1)
 			}
+		}
+	}
+	if version == identityVersionWithRules {
+		if !input.ReadUint8(&genesis.FirstRules) {
+			return nil, errors.New("cluster identity is truncated after the keys")
+		}
+		if err := CheckFirstRules(genesis.FirstRules); err != nil {
+			return nil, err
 		}
 	}
 	if !input.Empty() {
@@ -125,7 +164,7 @@ func ParseIdentity(identity []byte) (*Membership, error) {
 
 // ClusterID returns the hash of the genesis's identity. Every signature in the
 // internal protocols covers it, so that none is valid in another cluster.
-func (m *Membership) ClusterID() Digest { return m.GetEpoch(0).ComputeKeysDigest() }
+func (m *Membership) ClusterID() Digest { return sha256.Sum256(m.MarshalGenesisIdentity()) }
 
 // ComputeKeysDigest returns the hash of MarshalIdentity. It changes with each refresh.
 func (m *Membership) ComputeKeysDigest() Digest { return sha256.Sum256(m.MarshalIdentity()) }

@@ -15,6 +15,7 @@ import (
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
+	"github.com/purlane/custody/receipt"
 )
 
 // maxClockOffset is the largest error of the local clock at which an envelope
@@ -235,4 +236,11 @@ func decodeDiagnosis(problems []*wire.PartyProblem) (diagnosis status.Diagnosis)
 			status.Problem{Party: protocol.PartyID(problem.Party), Cause: status.Cause(problem.Cause), ClockOffsetMS: problem.ClockOffsetMs})
 	}
 	return diagnosis
+}
+
+// NeedsCanonicalCancellation reports whether a cancellation of requestID may leave other spellings of its UUID
+// open to signing, and one of the canonical form would close them. That holds under the rules of version 5.
+func (e *Engine) NeedsCanonicalCancellation(requestID string) bool {
+	return receipt.CanonicalizeRequestID(requestID) != requestID && !e.readiness.hasActiveRules(protocol.BlockVersion6) &&
+		!e.readiness.lacksRules(protocol.BlockVersion5, protocol.AllParties, time.Now())
 }

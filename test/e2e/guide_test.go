@@ -48,7 +48,7 @@ func listShellBlocks(page string) (contents []string) {
 func TestOperatorGuide(t *testing.T) {
 	cluster.RunInParallel(t)
 	directory, output := runGuide(t, readRepositoryFile(t, "docs/operations.md"))
-	for _, expected := range []string{`merchant-3 +active`, `(?s)frozen.*refused, as expected`, `party-3 +ready +rejoined`, `is sound.* 2 requests, 3 keys, 4 approved proposals`, `1. activate-rules`} {
+	for _, expected := range []string{`merchant-3 +active`, `(?s)frozen.*refused, as expected`, `party-3 +ready +rejoined`, `is sound.* 2 requests, 3 keys, 3 approved proposals`, `The rules of version 6 are active\.`} {
 		if !regexp.MustCompile(expected).Match(output) {
 			t.Errorf("the output does not match %q:\n%s", expected, output)
 		}

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"encoding/base64"
 	"fmt"
 	"net/http"
@@ -46,6 +47,19 @@ func (p *platform) requireOtherSpelling(payout receipt.Payout, loggedID string, 
 	p.callGateway([]int{1}, "cancel", "--key", payout.KeyID, payout.RequestID)
 }
 
+func (p *platform) requireCancellation(requestID, keyID string) *receipt.Cancellation {
+	p.Helper()
+	var result client.CancelResult
+	_, refusal := cluster.CallUntilDefinitive(p.T, func(ctx context.Context) (_ *receipt.Receipt, err error) {
+		result, err = p.running.Client.CancelRequest(ctx, client.Request{RequestID: requestID, KeyID: keyID})
+		return result.Receipt, err
+	})
+	if result.Cancellation == nil {
+		p.Fatalf("the cancellation of %q gives %+v and the error %v, expected a proof", requestID, result, refusal)
+	}
+	return result.Cancellation
+}
+
 func TestSpellingsOfAUUIDArePaidOnce(t *testing.T) {
 	p := startPlatformWithOptions(t, devnet.Options{KeyCount: 2, KeepsRules: true})
 
@@ -61,13 +75,28 @@ func TestSpellingsOfAUUIDArePaidOnce(t *testing.T) {
 		t.Errorf("the report is %q, expected the second spelling as an unexpected payout", report.Stdout)
 	}
 
-	cluster.RequireNoError(t, p.running.ActivateRules(t.Context(), 0))
+	repeatedID, unrepeatedID := strings.ToUpper(formatUUID(4)), strings.ToUpper(formatUUID(5))
+	oldMixedCase := p.addDebt("0F8Fad5b"+formatUUID(6)[8:], "A")
+	p.reissuePayout(oldMixedCase, oldMixedCase.RequestID, "", 0)
+	cancellation := p.requireCancellation(repeatedID, oldUpperCase.KeyID)
+	p.requireCancellation(unrepeatedID, oldUpperCase.KeyID)
+
+	cluster.RequireNoError(t, p.running.ActivateVersion(t.Context(), protocol.BlockVersion5, 0))
+	// The proof permits a reissue, so no spelling may be signed after it.
+	if repeated := p.requireCancellation(repeatedID, oldUpperCase.KeyID); repeated.Proof.Index != cancellation.Proof.Index {
+		t.Errorf("the repeated cancellation is entry %d, expected %d", repeated.Proof.Index, cancellation.Proof.Index)
+	}
+	requireSignRefusal(t, p.running.Client, buildRequest(respellPayout(oldUpperCase, formatUUID(4))), client.CodeCancelled)
 	again, refusal := signRequest(t, p.running.Client, buildRequest(secondSpelling))
 	requireSameEntry(t, p.running.Endpoint, original, again, refusal)
 	p.requireOtherSpelling(respellPayout(signedTwice, "{"+signedTwice.RequestID+"}"), signedTwice.RequestID, true)
 	p.callGateway([]int{1}, "cancel", "--key", oldUpperCase.KeyID, formatUUID(2))
-	// A signing request does not find an entry of version 4 that is in neither its own nor the canonical spelling.
+	// Under version 5, a signing request does not find an entry of version 4 that is in neither its own nor the canonical spelling.
 	p.requireErrorText(p.reissuePayout(oldUpperCase, formatUUID(2), "", 2), oldUpperCase.RequestID)
+
+	cluster.RequireNoError(t, p.running.ActivateRules(t.Context(), 0))
+	p.requireOtherSpelling(respellPayout(oldMixedCase, formatUUID(6)), oldMixedCase.RequestID, true)
+	p.requireOtherSpelling(respellPayout(oldUpperCase, formatUUID(5)), unrepeatedID, true)
 
 	debt := p.addDebt("{"+strings.ToUpper(formatUUID(3))+"}", "A")
 	debtReceipt, signed := p.signMessage(debt, nil)

@@ -119,6 +119,10 @@ func (r *readers) checkOutdatedCommands() {
 		{"audit", "--policy", "policy.txt", "--state", "audit"},
 		{"governance", "list", "--policy", "policy.txt"},
 	} {
+		// From version 5 on, a monitor passes over a rules entry, since the keys' chains do not depend on it.
+		if arguments[0] == "monitor" && r.profile.release != version4Release {
+			continue
+		}
 		commands.Go(func() {
 			if result := r.newCommand(release, arguments...).Run(r.t); result.ExitCode != 1 {
 				r.t.Errorf("%q of the release gives %+v, expected exit code 1", arguments, result)

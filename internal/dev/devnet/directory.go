@@ -207,7 +207,13 @@ func (d *directory) buildGenesis(getLinkHost func(from, to protocol.PartyID) str
 		}
 		descriptors = append(descriptors, descriptor)
 	}
-	return setup.BuildGenesis(descriptors)
+	genesis, err := setup.BuildGenesis(descriptors)
+	if err != nil {
+		return nil, err
+	}
+	// Start activates the rules instead, so that a test can choose them, and run the programs of a release.
+	genesis.FirstRules = 0
+	return genesis, nil
 }
 
 // replaceFiles writes data to the named file in each subdirectory, unless it

@@ -39,6 +39,8 @@ func (c *Cluster) AssessReadiness(blockVersion uint8) *Readiness {
 		case report.SupportedRulesVersion < blockVersion:
 			*reason = fmt.Sprintf("its replica or one of its signers knows only the rules of version %d; the replica is %s", report.SupportedRulesVersion, escapeText(report.Version))
 			readiness.Outdated = readiness.Outdated.With(party.Party)
+		case report.IndexingOldUUIDs && blockVersion >= protocol.BlockVersion6:
+			*reason = "its replica is still indexing the UUIDs from before version 5; wait for that"
 		case report.SignerCount == 0:
 			*reason = "no signer is connected to its replica, so the version of its signers is unknown"
 		case report.PendingEpoch > 0:

@@ -171,9 +171,9 @@ func (d *Descriptor) CheckIncluded(genesis *protocol.Membership) error {
 	return nil
 }
 
-// BuildGenesis combines one verified descriptor of each party, in any order.
+// BuildGenesis combines one verified descriptor of each party, in any order. The cluster starts with the newest rules.
 func BuildGenesis(descriptors []*Descriptor) (*protocol.Membership, error) {
-	genesis := new(protocol.Membership)
+	genesis := &protocol.Membership{FirstRules: protocol.MaxBlockVersion}
 	if len(descriptors) > 0 {
 		genesis.Origin = descriptors[0].Origin
 	}

@@ -228,3 +228,21 @@ func TestFailedInitializationCanBeRepeated(t *testing.T) {
 	_, err = InitializeParty(directories[0], genesis, options)
 	assert.CheckErrorText(t, err, "already initialized")
 }
+
+func TestNewGenesisNamesTheNewestRules(t *testing.T) {
+	_, _, genesis := createParties(t)
+	text := config.MarshalGenesis(genesis)
+	if loaded := assert.RequireValue(config.ParseGenesis(text)); loaded.GetFirstRules() != protocol.MaxBlockVersion {
+		t.Errorf("the cluster starts with version %d, expected %d", loaded.GetFirstRules(), protocol.MaxBlockVersion)
+	}
+	earlier := *genesis
+	earlier.FirstRules = 0
+	if config.ComputeFingerprint(&earlier) == config.ComputeFingerprint(genesis) || earlier.GetFirstRules() != protocol.BlockVersion4 {
+		t.Error("a genesis without first rules must have another fingerprint, and start with version 4")
+	}
+	for version, expected := range map[uint8]string{protocol.BlockVersion5: "expected at least 6", protocol.MaxBlockVersion + 1: "upgrade it"} {
+		earlier.FirstRules = version
+		_, err := config.ParseGenesis(config.MarshalGenesis(&earlier))
+		assert.CheckErrorText(t, err, expected)
+	}
+}

@@ -194,7 +194,7 @@ func (o *Observations) GetRulesVersion() uint8 {
 func (o *Observations) CheckRulesSupport(blockVersion uint8) error {
 	supporters := selectParties(func(party protocol.PartyID) bool { return o[party-1].SupportedRulesVersion >= blockVersion })
 	if supporters.Count() < protocol.Quorum {
-		return fmt.Errorf("the rules of block version %d need %d replicas that know them, but these are too old or unreachable: %s",
+		return fmt.Errorf("the rules of block version %d need %d replicas that know them, but these are still indexing old UUIDs, too old or unreachable: %s",
 			blockVersion, protocol.Quorum, protocol.AllParties&^supporters)
 	}
 	return nil

@@ -38,6 +38,8 @@ type Report struct {
 	RulesVersion          uint8 `json:"rules_version"`
 	SupportedRulesVersion uint8 `json:"supported_rules_version"`
 	Phase                 Phase `json:"phase"`
+	// IndexingOldUUIDs is true until the replica has the index that the rules of version 6 need.
+	IndexingOldUUIDs bool `json:"indexing_old_uuids,omitempty"`
 	// PendingEpoch is that of an approved membership which the replica has not entered yet, or 0.
 	PendingEpoch uint32 `json:"pending_epoch,omitempty"`
 	// CanSign is true if, as far as the replica knows, five parties contribute to

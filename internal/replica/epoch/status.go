@@ -26,6 +26,7 @@ func (e *Epoch) GetLocalState() heartbeat.LocalState {
 		IsReady:       ordered.Voting && !ordered.Stale, SignerCount: e.relay.CountSigners(),
 		BlockTimestampMS: int64(e.chain.GetLastBlock().TimestampMS),
 		RulesVersion:     e.config.Machine.GetRulesVersion(), PartyRulesVersion: e.relay.GetSupportedRulesVersion(),
+		IsIndexingOldUUIDs: e.config.Store.IsIndexingOldUUIDs(),
 	}
 }
 

@@ -117,3 +117,19 @@ func TestPartyThatOmitsItsRulesIsOutdatedAfterAnActivation(t *testing.T) {
 		t.Error("party-7 is outdated after its upgrade")
 	}
 }
+
+func TestIndexingReplicaDelaysOnlyTheActivation(t *testing.T) {
+	exchange, now := New(1, nil), time.Now()
+	exchange.local.IsIndexingOldUUIDs = true
+	for _, party := range []protocol.PartyID{2, 3, 4, 5} {
+		exchange.recordHeartbeat(party, new(stream), &wire.Heartbeat{ClockMs: now.UnixMilli(), SupportedRulesVersion: protocol.BlockVersion6}, now)
+	}
+	assert.CheckErrorText(t, exchange.ObserveParties(now).CheckRulesSupport(protocol.BlockVersion6), "party-1, party-6, party-7")
+	assert.RequireNoError(t, exchange.ObserveParties(now).CheckRulesSupport(protocol.BlockVersion5))
+	for _, party := range []protocol.PartyID{2, 3, 4} {
+		exchange.recordHeartbeat(party, new(stream), &wire.Heartbeat{ClockMs: now.UnixMilli(), RulesVersion: protocol.BlockVersion6}, now)
+		if version := exchange.ObserveParties(now)[0].SupportedRulesVersion; (version == protocol.BlockVersion6) != (party == 4) {
+			t.Errorf("the replica states version %d once %d peers have started version 6", version, party-1)
+		}
+	}
+}

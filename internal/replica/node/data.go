@@ -78,7 +78,7 @@ func (n *node) openStore(openCtx context.Context) error {
 	metrics := newMetricsScope(n.registry)
 	hasClusterMismatch := func(snapshot []byte) bool { return state.HasClusterMismatch(n.configuration.Membership, snapshot) }
 	options.Peers, options.FetchAnswer, options.HasClusterMismatch = n.transfer, n.transfer.FetchAnswer, hasClusterMismatch
-	options.Logger, options.Metrics = n.logger, metrics
+	options.Logger, options.Metrics, options.IndexesOldUUIDs = n.logger, metrics, true
 	store, err := storage.OpenWithPeers(ctx, storage.GetDirectory(directory), options)
 	if err != nil {
 		cancel()

@@ -63,7 +63,7 @@ func (p *phase) checkServing() error {
 
 func (p *phase) getLocalState() heartbeat.LocalState {
 	if p.epoch == nil {
-		return heartbeat.LocalState{PartyRulesVersion: protocol.MaxBlockVersion}
+		return heartbeat.LocalState{PartyRulesVersion: protocol.MaxBlockVersion, IsIndexingOldUUIDs: p.store == nil || p.store.IsIndexingOldUUIDs()}
 	}
 	return p.epoch.GetLocalState()
 }
@@ -156,13 +156,14 @@ func (p *phase) buildReport(describeStore func(*storage.Store) status.Storage) s
 	report := status.Report{
 		Party: p.configuration.Party, Version: version.Get(), Epoch: p.configuration.Membership.Epoch,
 		Phase: p.name, Ready: p.checkServing() == nil,
-		RulesVersion: protocol.MinProposedBlockVersion, SupportedRulesVersion: protocol.MaxBlockVersion,
+		RulesVersion: p.configuration.Membership.GetFirstRules(), SupportedRulesVersion: protocol.MaxBlockVersion,
 	}
 	for _, party := range protocol.AllParties.ListMembers() {
 		report.Peers = append(report.Peers, status.Peer{Party: party})
 	}
 	if p.store != nil {
 		report.Height, report.TreeSize, report.Storage = p.store.GetHeight(), p.store.GetSize(), describeStore(p.store)
+		report.IndexingOldUUIDs = p.store.IsIndexingOldUUIDs()
 	}
 	if p.epoch != nil {
 		p.epoch.AddStatus(&report)

@@ -158,3 +158,28 @@ func TestRetiredOperatorKeysActivateNothing(t *testing.T) {
 	n.runSigners(slices.Concat(newSignerSet(identities), newSignerSet(source)))
 	n.requireForgedBlock(n.wrapProposal(n.createProposal(activateNewest), protocol.Quorum))
 }
+
+func TestGenesisStartsItsRulesWithoutAnActivation(t *testing.T) {
+	genesis := *identities.Genesis
+	genesis.FirstRules = protocol.BlockVersion6
+	if genesis.ClusterID() == identities.Genesis.ClusterID() || !genesis.NewSuccessor(&genesis.Parties).HasSameKeys(&genesis) {
+		t.Error("the first rules must change the cluster ID, and no comparison of keys")
+	}
+	n := newNode(t)
+	n.Machine = assert.RequireValue(state.New(&genesis, n.store, nil))
+	assert.RequireValue(n.Apply(n.storeBlock(nil), nil))
+	n.Machine = assert.RequireValue(state.New(&genesis, n.store, n.MarshalSnapshot()))
+	audited := n.auditLog()
+	if n.GetRulesVersion() != protocol.BlockVersion6 || audited.GetRulesVersion() != protocol.BlockVersion6 || audited.GetMembership().ClusterID() != genesis.ClusterID() {
+		t.Errorf("the machine has version %d, and the auditor version %d and cluster %s", n.GetRulesVersion(), audited.GetRulesVersion(), audited.GetMembership().ClusterID())
+	}
+	served := governance.FullState{Permissions: n.GetPermissions().Compress()}
+	if actual := assert.RequireValue(served.BuildState()).GetMembership().ClusterID(); actual != genesis.ClusterID() {
+		t.Errorf("the served state is of cluster %s, expected %s", actual, genesis.ClusterID())
+	}
+
+	var checker governance.Checker
+	assert.RequireNoError(t, checker.CheckEntry(genesis.MarshalStartEntry(startTimeMS)))
+	assert.RequireNoError(t, checker.CheckEntry(governance.MarshalRulesEntry(startTimeMS, protocol.BlockVersion4)))
+	assert.CheckErrorText(t, checker.CheckEntry(assert.RequireValue(n.store.ReadEntry(2))), "precedes the rules of block version 6")
+}

@@ -141,7 +141,7 @@ func (m *Machine) Apply(block *protocol.Block, envelopes []*Prepared) ([]*Outcom
 
 func (m *Machine) beginBlock(block *protocol.Block, envelopes []*Prepared) error {
 	// After a rules entry, no leader can select earlier rules.
-	m.blockVersion = max(block.Version, m.governanceState.GetRulesVersion())
+	m.blockVersion = max(block.Version, m.governanceState.GetRulesVersion(), m.genesis.FirstRules)
 	m.mutex.Lock()
 	m.timestampMS = max(m.timestampMS, block.TimestampMS)
 	m.applied.removeExpired(m.timestampMS)

@@ -24,7 +24,7 @@ func (m *Machine) startRulesIfDue(origin location, envelopes []*Prepared) error 
 	}
 	entries := []storage.Entry{{Data: governance.MarshalRulesEntry(m.timestampMS, m.blockVersion)}}
 	var activation *governance.ApprovedProposal
-	if governance.NeedsActivation(m.blockVersion) {
+	if governance.NeedsActivationIn(m.genesis, m.blockVersion) {
 		activation = m.findActivation(envelopes)
 		if activation == nil {
 			return fmt.Errorf("%w: block %d starts version %d without its activation", protocol.ErrForgedHistory, origin.height, m.blockVersion)

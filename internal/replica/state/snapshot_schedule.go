@@ -14,6 +14,8 @@ const (
 	minSnapshotPositions  = 1 << 15
 	// maxSnapshotPositions applies when a leader holds the block time still.
 	maxSnapshotPositions = 1 << 18
+	// From block version 6, an envelope has at least one position for each bytesPerPosition, so large messages bound a replay to about 64 MiB.
+	bytesPerPosition = 2048
 )
 
 // snapshotSchedule selects the blocks after which all replicas take a snapshot, from block version 5.
@@ -31,7 +33,11 @@ func newSnapshotSchedule() snapshotSchedule {
 
 func (s *snapshotSchedule) addBlock(block *protocol.Block, timestampMS uint64, envelopes []*Prepared) {
 	for _, prepared := range envelopes {
-		s.positionCount += uint64(max(len(prepared.Envelope.Requests), 1))
+		positionCount := max(len(prepared.Envelope.Requests), 1)
+		if block.Version >= protocol.BlockVersion6 {
+			positionCount = max(positionCount, len(prepared.Envelope.Bytes)/bytesPerPosition)
+		}
+		s.positionCount += uint64(positionCount)
 	}
 	s.isDue = block.Height%storage.SnapshotBlockInterval == 0 || s.positionCount >= maxSnapshotPositions ||
 		s.positionCount >= minSnapshotPositions && timestampMS >= s.lastDueMS+minSnapshotIntervalMS

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -117,5 +118,20 @@ func TestStoredRequestsLackTheirPublicKeys(t *testing.T) {
 	chunk := n.store.ExportRecords(storage.RecordRange{Table: storage.TableChunks, First: index / 16, Count: 1}, 1)[0]
 	if entry := assert.RequireValue(n.store.ReadEntry(index)); bytes.Contains(chunk, key.GroupKey.PublicKey[:]) || !bytes.Contains(entry, key.GroupKey.PublicKey[:]) {
 		t.Error("the stored chunk has the public key, or the entry lacks it")
+	}
+}
+
+func TestLargeMessagesMakeASnapshotDueFromVersion6(t *testing.T) {
+	for _, blockVersion := range []uint8{protocol.BlockVersion5, protocol.BlockVersion6} {
+		n := newNode(t)
+		n.blockVersion = blockVersion
+		n.applyEnvelopes()
+		large := request{"id", "a", strings.Repeat("m", 1<<14)}
+		prepared := n.prepareEnvelope(n.signRequests("backend", backendKey, slices.Repeat([]request{large}, 64)...))
+		n.timestampMS += 1000
+		assert.RequireValue(n.Apply(n.storeBlock(nil), slices.Repeat([]*state.Prepared{prepared}, 64)))
+		if n.IsSnapshotDue() != (blockVersion == protocol.BlockVersion6) {
+			t.Errorf("after 64 MiB of messages, IsSnapshotDue is %t under version %d", n.IsSnapshotDue(), blockVersion)
+		}
 	}
 }

@@ -151,3 +151,30 @@ func TestCancellationFromVersion4CoversOnlyItsSpelling(t *testing.T) {
 	checkOutcome(t, outcome, base, fmt.Sprintf("1 %d request_id_conflict", newBase+1-base))
 	checkOtherSpelling(t, outcome, formatUUID(2))
 }
+
+func TestEverySpellingFindsAnEntryOfVersion4FromVersion6(t *testing.T) {
+	for _, skipsVersion5 := range []bool{false, true} {
+		n := newReadyNodeOfVersion(t, protocol.BlockVersion4)
+		base, mixedCase := n.store.GetSize(), request{"AbCdEf" + formatUUID(1)[6:], "a", "m"}
+		n.submitRequests(mixedCase, request{formatUpperUUID(3), "a", "m"}, request{"{" + formatUUID(3) + "}", "a", "n"})
+		n.cancelRequest("backend", formatUpperUUID(2), "a")
+		if !skipsVersion5 {
+			n.startVersion5()
+		}
+		prepared := n.prepareEnvelope(n.signRequests("backend", backendKey, request{formatUUID(1), "a", "m"}, request{formatUUID(2), "a", "m"}))
+		n.blockVersion = protocol.BlockVersion6
+		checkOutcome(t, n.applyPrepared(prepared)[0], base, "request_id_conflict request_id_conflict")
+		size := n.store.GetSize()
+		for number, loggedID := range map[int]string{1: mixedCase.id, 2: formatUpperUUID(2), 3: formatUpperUUID(3)} {
+			for _, id := range []string{formatUUID(number), "{" + formatUpperUUID(number) + "}"} {
+				checkOtherSpelling(t, n.submitRequests(request{id, "a", "m"}), loggedID)
+				checkOtherSpelling(t, n.cancelRequest("backend", id, "a"), loggedID)
+				checkOtherSpelling(t, n.lookUpRequest("backend", id), loggedID)
+			}
+		}
+		checkOutcome(t, n.submitRequests(mixedCase, request{"{" + formatUUID(3) + "}", "a", "n"}, request{formatUpperUUID(2), "a", "m"}), base, "0 2 cancelled")
+		if n.store.GetSize() != size {
+			t.Errorf("the log has grown from %d to %d entries", size, n.store.GetSize())
+		}
+	}
+}

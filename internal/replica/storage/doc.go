@@ -40,7 +40,8 @@
 // # Other files
 //
 // ids/ is the index of package idindex, and ids-recent/ a joiner's index of the entries above its
-// snapshot. snapshots/ has the last four snapshots, and pages/ their pages. The remaining files are
+// snapshot. ids-old/ indexes the UUIDs from before block version 5 under their canonical forms.
+// snapshots/ has the last four snapshots, and pages/ their pages. The remaining files are
 // replaced atomically:
 //
 //   - progress has the blocks that are yet to be fetched, the position of the scrubber, the

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/storage/idindex"
 	"github.com/purlane/custody/receipt"
 )
@@ -83,10 +84,11 @@ func (s *Store) appendEntries(height uint64, envelopePosition int, entries []Ent
 		}
 		if len(entry.RequestID) > 0 {
 			s.pairs = append(s.pairs, idindex.Pair{Index: index})
-		} else if startsCanonicalKeys(entry.Data) {
+		} else if startsRules(entry.Data, protocol.BlockVersion5) {
 			s.version5Height.CompareAndSwap(0, height)
 			s.canonicalKeysBegin.CompareAndSwap(0, index+1)
 			s.identifyLogSegments(s.canonicalKeysBegin.Load())
+			s.oldUUIDs.isRequired.Store(startsRules(entry.Data, protocol.BlockVersion6))
 		}
 	}
 	for i, fingerprint := range live.ComputeFingerprints(len(s.pairs), func(input []byte, i int) []byte {

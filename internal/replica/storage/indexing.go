@@ -54,6 +54,7 @@ type requestIndex struct {
 	// canonicalKeysBegin is the index after the rules entry of block version 5, or 0 while there is none.
 	// The writer sets it before that entry is readable, and each later snapshot holds it.
 	canonicalKeysBegin atomic.Uint64
+	oldUUIDs           oldUUIDIndex
 	// needsIndexScrub is set while only the previous process knew which run of the index is
 	// corrupt. After Open it belongs to repairRange.
 	needsIndexScrub bool
@@ -83,7 +84,7 @@ func (x *requestIndex) closeIndexes() (err error) {
 	if live := x.getLiveIndex(); live != x.ids {
 		err = live.Close()
 	}
-	return errors.Join(err, x.ids.Close())
+	return errors.Join(err, x.ids.Close(), x.closeOldUUIDIndex())
 }
 
 // freezeIndex starts to flush the pairs of all entries, for a snapshot. Only the writer may call it.
@@ -178,12 +179,17 @@ func (x *requestIndex) scanPairs(target *idindex.Index, workerCount int, begin, 
 // readPairs returns the pairs that target must have for the entries [begin, end), or fails.
 func (x *requestIndex) readPairs(ctx context.Context, target *idindex.Index, reach Reach, begin, end uint64) ([]idindex.Pair, error) {
 	pairs, entryCount := make([]idindex.Pair, 0, end-begin), uint64(0)
+	isOldUUIDIndex := target == x.oldUUIDs.index.Load()
 	scan := logScan{ctx: ctx, log: x.log, reach: reach, visitID: func(index uint64, id []byte) {
 		if index < begin || index >= end {
 			return
 		}
 		entryCount++
-		if id != nil {
+		if isOldUUIDIndex {
+			if key := x.getOldUUIDKey(index, id); key != nil {
+				pairs = append(pairs, idindex.Pair{Fingerprint: target.ComputeFingerprint(key), Index: index})
+			}
+		} else if id != nil {
 			pairs = append(pairs, idindex.Pair{Fingerprint: x.computeEntryFingerprint(target, index, id), Index: index})
 		}
 	}}

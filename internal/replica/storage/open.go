@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/matches"
 	"github.com/purlane/custody/internal/replica/storage/idindex"
 )
@@ -64,8 +65,10 @@ type Options struct {
 	HasClusterMismatch func(state []byte) bool
 	// FilterBytes is the memory for the filters of the request ID index, or 0 for half of the machine's or cgroup's.
 	FilterBytes uint64
-	Logger      *slog.Logger
-	Metrics     prometheus.Registerer
+	// IndexesOldUUIDs makes Start build the index of the old UUIDs in the background. Otherwise the first lookup that needs it does.
+	IndexesOldUUIDs bool
+	Logger          *slog.Logger
+	Metrics         prometheus.Registerer
 }
 
 // GetDirectory returns the directory of the store in a replica's data directory.
@@ -122,6 +125,7 @@ func lockStore(ctx context.Context, directory string, options Options, sizes lim
 		s.archiver = newArchiver(s, options.Owner)
 	}
 	s.resolutions, s.fetchAnswer = newResolutionTable(directory), options.FetchAnswer
+	s.oldUUIDs.isBuiltInBackground = options.IndexesOldUUIDs
 	return s, nil
 }
 
@@ -168,6 +172,7 @@ func (s *Store) openFiles(owner Owner, hasClusterMismatch func(state []byte) boo
 	s.openedSize = s.openedSnapshot.edge.size
 	s.canonicalKeysBegin.Store(s.openedSnapshot.canonicalKeysBegin)
 	s.version5Height.Store(s.openedSnapshot.version5Height)
+	s.oldUUIDs.isRequired.Store(s.openedSnapshot.block.Version >= protocol.BlockVersion6)
 	s.inventory.verifiedBlock = s.openedSnapshot.block
 	if s.tree, err = openTree(filepath.Join(s.directory, "log"), s.limits.logSegmentSize, s.limits.cacheSlots, &s.openedSnapshot.edge); err != nil {
 		return err
@@ -231,6 +236,9 @@ func (s *Store) Start() error {
 		s.attachmentList.isComplete.Store(true)
 	}
 	s.isStarted.Store(true)
+	if s.oldUUIDs.isBuiltInBackground {
+		s.background.Go(s.maintainOldUUIDIndex)
+	}
 	if s.peers != nil {
 		s.background.Go(func() {
 			// Without its catalog, the store takes the deleted chunks for lost, and would fetch them all.

@@ -63,6 +63,8 @@ type findings struct {
 	stated     []uint64
 	// restsOnAnswers is true if this party's own index has not yielded all of them.
 	restsOnAnswers bool
+	// includesOldUUIDs is true if the lists also have each old UUID whose canonical form is one of the keys.
+	includesOldUUIDs bool
 	// fingerprints are those of a prefix of the keys in index, which may be nil.
 	index        *idindex.Index
 	fingerprints []uint64
@@ -80,7 +82,7 @@ func (f *findings) listUnreadEntries() []uint64 {
 
 // ProbeRequests starts the disk reads of a lookup of ids, which it retains, so
 // that they overlap consensus and ResolveProbe normally needs only memory.
-// It finds an entry from before block version 5 only if that has the ID's own
+// Before block version 6, it finds an entry from before version 5 only if that has the ID's own
 // spelling or the canonical one.
 func (x *requestIndex) ProbeRequests(ids [][]byte) *Probe {
 	return x.startProbe(ids, false, nil)
@@ -98,8 +100,8 @@ func (x *requestIndex) startProbe(ids [][]byte, includesAllSpellings bool, recor
 	x.probePermits <- struct{}{}
 	probe.running.Go(func() {
 		probe.setKeys()
-		if recorded != nil && recorded.KeysDigest == probe.getKeysDigest() {
-			probe.findings.Store(recorded.buildFindings(x.log.GetSize()))
+		if found := recorded.buildFindings(probe, x.log.GetSize()); found != nil {
+			probe.findings.Store(found)
 		} else if found, err := x.searchRuns(probe); err == nil {
 			probe.findings.Store(&found)
 		}
@@ -125,6 +127,10 @@ func (x *requestIndex) searchRuns(probe *Probe) (findings, error) {
 	// An index that has just been built can still have the pairs of deleted chunks in memory.
 	if found, err = x.searchRest(probe, found, min(x.log.GetLeavingSize(), size)); err != nil {
 		return found, err
+	}
+	// A joiner's question covers the old UUIDs. After a failure, CompleteProbe finds them.
+	if found.begin == 0 {
+		found, _ = x.searchOldUUIDs(probe, found)
 	}
 	var local, remote []idindex.Candidate
 	for _, candidate := range found.candidates {
@@ -189,11 +195,25 @@ func (x *requestIndex) loadFindings(probe *Probe) (found findings, err error) {
 	return found, nil
 }
 
+func (f *findings) isFurtherThan(other *findings) bool {
+	switch {
+	case f.begin < other.begin:
+		return true
+	case f.begin > 0 || f.hasUnreadEntries():
+		return false
+	case other.hasUnreadEntries():
+		return true
+	case f.includesOldUUIDs != other.includesOldUUIDs:
+		return f.includesOldUUIDs
+	}
+	return other.end < f.end
+}
+
 // storeFindings keeps the findings of a concurrent caller if those have progressed further.
 func (p *Probe) storeFindings(found findings) {
 	for {
 		stored := p.findings.Load()
-		if stored != nil && (stored.begin < found.begin || stored.begin == 0 && !stored.hasUnreadEntries() && (found.hasUnreadEntries() || found.end < stored.end)) {
+		if stored != nil && stored.isFurtherThan(&found) {
 			return
 		}
 		if p.findings.CompareAndSwap(stored, &found) {
@@ -204,10 +224,16 @@ func (p *Probe) storeFindings(found findings) {
 
 // ResolveProbe returns the probe's IDs that are logged now, however old the probe is, in ascending
 // order of Position. If that depends on corrupt data, it waits for the repair. It uses no peer or
-// archive, so it can fail with ErrUnavailable unless the probe is resolved.
+// archive, so it can fail with ErrUnavailable unless the probe is resolved, or was so before block version 6.
 func (x *requestIndex) ResolveProbe(probe *Probe) ([]Match, error) {
 	for {
+		if err := x.resolveAfterActivation(probe); err != nil {
+			return nil, err
+		}
 		found, err := x.findAll(x.log.newLogReader(x.ctx, ReachLocal), probe, x.log.GetSize())
+		if err == nil && x.lacksOldUUIDs(probe, &found) {
+			continue // A concurrent caller has replaced findings that had unread entries.
+		}
 		if err == nil {
 			probe.storeFindings(found)
 			return x.selectMatches(probe, slices.Clone(found.matches)), nil
@@ -249,7 +275,10 @@ func (x *requestIndex) readEntries(reader *logReader, probe *Probe, found findin
 	}
 	matches := slices.Clip(found.matches)
 	for _, candidate := range found.candidates {
-		if entry, key := getEntry(candidate.Index); len(key) > 0 && bytes.Equal(key, probe.getKey(candidate.Position)) {
+		entry, key := getEntry(candidate.Index)
+		canonical := x.getOldUUIDKey(candidate.Index, key)
+		isOldUUID := found.includesOldUUIDs && canonical != nil && bytes.Equal(canonical, probe.getKey(candidate.Position))
+		if len(key) > 0 && (isOldUUID || bytes.Equal(key, probe.getKey(candidate.Position))) {
 			matches = append(matches, Match{candidate.Position, candidate.Index, entry})
 		}
 	}
@@ -260,6 +289,9 @@ func (x *requestIndex) readEntries(reader *logReader, probe *Probe, found findin
 	for _, index := range found.stated {
 		entry, key := getEntry(index)
 		positions := positionsByKey[string(key)]
+		if canonical := x.getOldUUIDKey(index, key); canonical != nil {
+			positions = slices.Concat(positions, positionsByKey[string(canonical)])
+		}
 		if len(key) == 0 || len(positions) == 0 {
 			return found, x.stopWrites(fmt.Errorf("%w: three peers or a resolution record list entry %d for an envelope that lacks its request ID", protocol.ErrForgedHistory, index))
 		}
@@ -292,7 +324,9 @@ func readInParallel(reader *logReader, indexes []uint64) ([]SaltedEntry, error) 
 func (x *requestIndex) findRequest(reader *logReader, id []byte) (index uint64, found bool, err error) {
 	probe, isComplete := &Probe{ids: [][]byte{id}, includesAllSpellings: true}, x.isIndexCompleted()
 	probe.setKeys()
-	probe.findings.Store(&findings{end: x.getLiveIndex().GetBegin()})
+	start, err := x.searchOldUUIDs(probe, findings{end: x.getLiveIndex().GetBegin()})
+	isComplete = isComplete && err == nil
+	probe.findings.Store(&start)
 	result, err := x.findAll(reader, probe, x.log.GetSize())
 	if err != nil {
 		return 0, false, err

@@ -43,12 +43,20 @@ func (f *findings) buildResolution(digest, keysDigest protocol.Digest) Resolutio
 	return Resolution{digest, keysDigest, f.end, f.restsOnAnswers, slices.Compact(indexes)}
 }
 
-// buildFindings leaves out the matches that a log of size entries lacks, because a replay prepares blocks before it
-// has applied their predecessors. ResolveProbe then finds those among the newest entries.
-func (r *Resolution) buildFindings(size uint64) *findings {
-	found := &findings{end: r.TreeSize, stated: r.Indexes, restsOnAnswers: r.RestsOnAnswers}
+// buildFindings returns nil unless r, which may be nil, is for the keys of probe. It leaves out the matches that a log of size entries
+// lacks, because a replay prepares blocks before it has applied their predecessors. ResolveProbe then finds those among the newest entries.
+func (r *Resolution) buildFindings(probe *Probe, size uint64) *findings {
+	if r == nil {
+		return nil
+	}
+	includesOldUUIDs, hasKeys := probe.matchKeysDigest(r.KeysDigest)
+	if !hasKeys {
+		return nil
+	}
+	found := &findings{end: r.TreeSize, stated: r.Indexes, restsOnAnswers: r.RestsOnAnswers, includesOldUUIDs: includesOldUUIDs}
 	if count, _ := slices.BinarySearch(r.Indexes, size); count < len(r.Indexes) {
-		found.end, found.stated = size, r.Indexes[:count]
+		// The omitted matches can be old UUIDs, which the main index does not yield.
+		found.end, found.stated, found.includesOldUUIDs = size, r.Indexes[:count], false
 	}
 	return found
 }
@@ -113,7 +121,7 @@ func (x *requestIndex) SaveResolutions(block *protocol.Block, probes []*Probe) e
 		}
 		probe.running.Wait()
 		if found := probe.findings.Load(); found != nil && found.begin == 0 && len(found.candidates) == 0 {
-			resolutions = append(resolutions, found.buildResolution(block.Envelopes[position].Digest, probe.getKeysDigest()))
+			resolutions = append(resolutions, found.buildResolution(block.Envelopes[position].Digest, probe.selectKeysDigest(found.includesOldUUIDs)))
 		}
 	}
 	if len(resolutions) == 0 {

@@ -60,9 +60,12 @@ func (x *requestIndex) InspectProbe(probe *Probe, notAfterMS uint64) (state Prob
 		if size == 0 {
 			return ProbeState{UnreadCount: 1}
 		}
-		return ProbeState{Prefix: matches.Prefix{Size: size, Root: root}, KeysDigest: probe.getKeysDigest()}
+		return ProbeState{Prefix: matches.Prefix{Size: size, Root: root}, KeysDigest: probe.selectKeysDigest(x.needsOldUUIDs(probe))}
 	}
 	state.UnreadCount = len(found.candidates) + len(found.stated)
+	if x.lacksOldUUIDs(probe, found) {
+		state.UnreadCount++
+	}
 	state.NeedsRemoteEntries = slices.ContainsFunc(found.listUnreadEntries(), func(index uint64) bool { return !x.log.isEntryHeldLocally(index) })
 	if x.canonicalKeysBegin.Load() == 0 {
 		return state
@@ -109,11 +112,13 @@ func countChunks(matches []Match, isCounted func(Match) bool) int {
 func (x *requestIndex) AddAnswer(probe *Probe, answer matches.Answer) {
 	size, root := x.GetUnindexedPrefix()
 	stored := probe.findings.Load()
-	if stored == nil || stored.begin == 0 || stored.begin != size || answer.Prefix != (matches.Prefix{Size: size, Root: root}) || answer.KeysDigest != probe.getKeysDigest() {
+	includesOldUUIDs, hasKeys := probe.matchKeysDigest(answer.KeysDigest)
+	if stored == nil || stored.begin == 0 || stored.begin != size || answer.Prefix != (matches.Prefix{Size: size, Root: root}) || !hasKeys {
 		return
 	}
 	found := *stored
-	found.begin, found.stated, found.restsOnAnswers = 0, answer.Indexes, true
+	// The prefix of a joiner has the rules entry of block version 5, and so all old UUIDs.
+	found.begin, found.stated, found.restsOnAnswers, found.includesOldUUIDs = 0, answer.Indexes, true, includesOldUUIDs
 	probe.storeFindings(found)
 }
 
@@ -121,11 +126,11 @@ func (x *requestIndex) AddAnswer(probe *Probe, answer matches.Answer) {
 // with reach the entries that are not local, and holds them for that envelope.
 func (x *requestIndex) CompleteProbe(ctx context.Context, probe *Probe, notAfterMS uint64, reach Reach) error {
 	found, err := x.loadFindings(probe)
+	if err == nil {
+		found, err = x.findOldUUIDs(ctx, probe, found)
+	}
 	if err != nil {
 		return err
-	}
-	if !found.hasUnreadEntries() {
-		return nil
 	}
 	if err := x.log.HoldEntries(ctx, found.listUnreadEntries(), notAfterMS, reach); err != nil {
 		return err
@@ -223,15 +228,26 @@ func (x *requestIndex) readPrefixRoot(size uint64) (root [32]byte, err error) {
 // searches what the probe has not covered of the prefix. It never passes on what peers have told this party.
 func (x *requestIndex) AnswerFromProbe(ctx context.Context, probe *Probe, question matches.Question, reach Reach) matches.Answer {
 	probe.running.Wait()
-	if !x.HasIndexedPrefix(question.Prefix) || question.KeysDigest != probe.getKeysDigest() {
+	includesOldUUIDs, hasKeys := probe.matchKeysDigest(question.KeysDigest)
+	if !x.HasIndexedPrefix(question.Prefix) || !hasKeys {
 		return matches.Answer{Question: question}
 	}
 	if stored := probe.findings.Load(); stored != nil && stored.restsOnAnswers {
 		probe = &Probe{ids: probe.ids, keys: probe.keys, includesAllSpellings: probe.includesAllSpellings}
 	}
-	found, err := x.findAll(x.log.newLogReader(ctx, reach), probe, question.Prefix.Size)
-	if err != nil {
+	reader := x.log.newLogReader(ctx, reach)
+	found, err := x.findAll(reader, probe, question.Prefix.Size)
+	if err == nil && includesOldUUIDs {
+		if found, err = x.searchOldUUIDs(probe, found); err == nil {
+			found, err = x.readEntries(reader, probe, found)
+		}
+	}
+	// A party that has not applied the rules entry of block version 6 searches no old UUIDs.
+	if err != nil || includesOldUUIDs && !found.includesOldUUIDs {
 		return matches.Answer{Question: question}
+	}
+	if !includesOldUUIDs {
+		found.matches = x.removeOldUUIDs(probe, slices.Clone(found.matches))
 	}
 	resolution := found.buildResolution(question.Digest, question.KeysDigest)
 	return resolution.buildAnswer(question)

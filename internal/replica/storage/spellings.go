@@ -15,10 +15,11 @@ import (
 // An entry's index key is its request ID. From the rules entry of block version 5 on, it is the
 // canonical form of that ID, so all spellings of a UUID find the entry. An earlier entry keeps
 // its key, in a rebuilt index too: whether a lookup finds it must be the same at all parties.
+// From block version 6 on, the index of the old UUIDs finds the earlier entries too.
 
-// startsCanonicalKeys reports whether entry is a rules entry of block version 5 or later.
-func startsCanonicalKeys(entry []byte) bool {
-	return entry[0] == receipt.TypeRules && len(entry) > receipt.EntryHeaderSize && entry[receipt.EntryHeaderSize] >= protocol.BlockVersion5
+// startsRules reports whether entry is a rules entry of blockVersion or later.
+func startsRules(entry []byte, blockVersion uint8) bool {
+	return entry[0] == receipt.TypeRules && len(entry) > receipt.EntryHeaderSize && entry[receipt.EntryHeaderSize] >= blockVersion
 }
 
 // appendIndexKey appends the key of the entry at index, whose request ID is id.
@@ -131,13 +132,16 @@ func (x *requestIndex) listOpenFingerprints(probe *Probe, found *findings) []uin
 	return found.fingerprints[:len(keys)]
 }
 
-// selectMatches turns the matches of the probe's keys into at most one for each of its IDs.
+// selectMatches turns the matches of the probe's keys into at most one for each of its IDs. A log from before
+// block version 6 can hold several spellings of a UUID, which protocol.RankOwner orders.
 //
-// A log of version 4 can hold several spellings of a UUID. A request then precedes a cancellation,
-// which would permit a reissue. Among those of one type the ID's own spelling comes first, so that
-// it answers a retry. A cancellation that is not indexed under the canonical form matches only its
+// Under version 5, a cancellation that is not indexed under the canonical form matches only its
 // own spelling, because a signing request in another one does not find it.
 func (x *requestIndex) selectMatches(probe *Probe, matches []Match) []Match {
+	coversAllSpellings := x.oldUUIDs.isRequired.Load()
+	if !coversAllSpellings {
+		matches = x.removeOldUUIDs(probe, matches)
+	}
 	isOtherSpelling := func(match Match) bool {
 		return !bytes.Equal(receipt.ParseRequestID(match.Entry), probe.ids[match.Position])
 	}
@@ -145,7 +149,7 @@ func (x *requestIndex) selectMatches(probe *Probe, matches []Match) []Match {
 	for _, match := range matches {
 		if match.Position >= len(probe.ids) {
 			match.Position = probe.getIDPosition(match.Position)
-			if match.Entry[0] == receipt.TypeCancellation && isOtherSpelling(match) {
+			if !coversAllSpellings && match.Entry[0] == receipt.TypeCancellation && isOtherSpelling(match) {
 				continue
 			}
 		}

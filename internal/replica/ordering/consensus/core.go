@@ -46,6 +46,9 @@ var productionLimits = limits{
 // methods panic if valid certificates contradict each other, which takes more
 // than two faulty parties.
 type Core struct {
+	// firstRules is the lowest valid version of a new block.
+	firstRules uint8
+
 	self      protocol.PartyID
 	others    protocol.PartySet
 	clusterID protocol.Digest
@@ -111,6 +114,7 @@ func New(config Config, stored Stored, now time.Time) (*Core, error) {
 func newCore(config Config, clusterID protocol.Digest, scheme signatureScheme, limits limits, stored Stored, now time.Time) (*Core, error) {
 	c := &Core{
 		self:           config.Self,
+		firstRules:     config.Membership.GetFirstRules(),
 		others:         protocol.AllParties.Without(config.Self),
 		clusterID:      clusterID,
 		scheme:         scheme,

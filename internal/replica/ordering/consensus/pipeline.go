@@ -192,7 +192,7 @@ func (c *Core) checkProposal(block, parent *protocol.Block, ancestors []*protoco
 // computeBlockVersion returns the only valid version of a child of parent with envelopes.
 // A leader has no choice, so it cannot spend an activation in a block that ignores it.
 func (c *Core) computeBlockVersion(parent *protocol.Block, envelopes []protocol.EnvelopeRef) uint8 {
-	return max(protocol.MinProposedBlockVersion, parent.Version, c.payloads.FindActivatedVersion(envelopes))
+	return max(c.firstRules, parent.Version, c.payloads.FindActivatedVersion(envelopes))
 }
 
 // isValidTime applies only to proposals, never to certified blocks. A block may
