@@ -48,7 +48,8 @@ func getArchiveLimits() limits {
 }
 
 // newAgedChain returns a chain whose requests have true commitments. Chains of two seeds have records of equal sizes.
-func newAgedChain(seed, rulesVersion byte, requestBlockCount int) *testChain {
+// The entries at keptIndexes, like the one at ceremonyIndex, are no requests.
+func newAgedChain(seed, rulesVersion byte, requestBlockCount int, keptIndexes ...int) *testChain {
 	chain := &testChain{blocks: make([]testBlock, 1), reference: testonly.New(rfc6962.DefaultHasher)}
 	for height := uint64(1); height <= agedHeight; height++ {
 		block := &protocol.Block{Version: rulesVersion, Height: height, View: height + uint64(seed), TimestampMS: height * 60_000}
@@ -57,7 +58,7 @@ func newAgedChain(seed, rulesVersion byte, requestBlockCount int) *testChain {
 		}
 		next := testBlock{block: protocol.FinalizedBlock{Block: block}, envelopes: [][]byte{}}
 		if height <= uint64(requestBlockCount) {
-			chain.addAgedEnvelope(&next, seed, rulesVersion)
+			chain.addAgedEnvelope(&next, seed, rulesVersion, keptIndexes)
 		}
 		next.size = chain.reference.Size()
 		chain.blocks = append(chain.blocks, next)
@@ -65,7 +66,7 @@ func newAgedChain(seed, rulesVersion byte, requestBlockCount int) *testChain {
 	return chain
 }
 
-func (c *testChain) addAgedEnvelope(next *testBlock, seed, rulesVersion byte) {
+func (c *testChain) addAgedEnvelope(next *testBlock, seed, rulesVersion byte, keptIndexes []int) {
 	const openingSize = 24
 	var body []byte
 	for i := range agedRequestsPerBlock {
@@ -81,10 +82,10 @@ func (c *testChain) addAgedEnvelope(next *testBlock, seed, rulesVersion byte) {
 			KeyID: []byte("key"), RequestID: fmt.Appendf(nil, "%08x-0000-4000-8000-%012x", seed, index), SubmitterID: []byte("submitter"),
 		}
 		entries[i] = Entry{Data: request.Append(nil), RequestID: request.RequestID, Attachment: opening, AttachmentOffset: offset}
-		switch index {
-		case 0:
+		switch {
+		case index == 0:
 			entries[i] = newRulesEntry(rulesVersion)
-		case ceremonyIndex:
+		case index == ceremonyIndex || slices.Contains(keptIndexes, index):
 			entries[i].Data, entries[i].RequestID = append([]byte{receipt.TypeFirstCeremony}, entries[i].Data[1:]...), nil
 		}
 		c.records, c.ids = append(c.records, Record{entries[i].Data, entries[i].Attachment}), append(c.ids, entries[i].RequestID)

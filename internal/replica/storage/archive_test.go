@@ -617,3 +617,31 @@ func TestCheckFindsLocalDamageThatArchiveHides(t *testing.T) {
 		}
 	}
 }
+
+// The activations of derived keys fill consecutive chunks, or lie between the requests.
+func TestKeptChunksAreFetchedAndServedTogether(t *testing.T) {
+	t.Parallel()
+	const consecutiveCount = 40
+	var keptIndexes []int
+	for number := 1; number < chunksPerIDList; number++ {
+		if number < consecutiveCount || number%3 == 0 {
+			keptIndexes = append(keptIndexes, number*fanOut)
+		}
+	}
+	chain := newAgedChain(1, protocol.BlockVersion5, agedRequestBlockCount, keptIndexes...)
+	s, peers := newAgedStore(t, chain), newCompletePeers(t, chain)
+	if records := s.ExportRecords(RecordRange{Table: TableChunks, Count: chunksPerIDList}, 1<<20); len(records) != consecutiveCount {
+		t.Errorf("a response has %d kept chunks, expected %d", len(records), consecutiveCount)
+	}
+	s.rebuildStore(peers.source)
+	s.reopen(peers)
+	waitForCompleteness(t, s.Store, true)
+	if count := s.bucket.chunkReadCount.Load(); count != 4 {
+		t.Errorf("the restore took %d reads of archived chunks, expected 2 for each of two ID lists", count)
+	}
+	s.bucket.setFault(failsFault)
+	s.reopen(nil)
+	for _, index := range keptIndexes {
+		assert.RequireValue(s.ReadEntry(uint64(index)))
+	}
+}

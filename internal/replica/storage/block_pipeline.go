@@ -146,7 +146,8 @@ type blockSequence struct {
 	// digest is that of the highest block, and parent that of the block below the lowest.
 	digest, parent protocol.Digest
 	// ascending has the records in this party's encoding, because a peer's could be padded.
-	ascending     [][]byte
+	ascending [][]byte
+	// receivedBytes counts no record above its size at an honest party of this release.
 	receivedBytes uint64
 }
 
@@ -172,10 +173,12 @@ func (c *chainStore) verifyBlockSequence(records [][]byte, height uint64) (*bloc
 		} else {
 			block.Certificate = nil
 		}
-		if sequence.ascending[len(records)-1-offset], err = block.marshalRecord(); err != nil {
+		encoded, err := block.marshalRecord()
+		if err != nil {
 			return nil, err
 		}
-		sequence.parent, sequence.receivedBytes = block.Block.Parent, sequence.receivedBytes+uint64(len(record))
+		sequence.ascending[len(records)-1-offset] = encoded
+		sequence.parent, sequence.receivedBytes = block.Block.Parent, sequence.receivedBytes+uint64(min(len(record), len(encoded)+maxCertificateSize))
 	}
 	return sequence, nil
 }

@@ -128,3 +128,20 @@ func TestBlockBackfillSurvivesPowerLossAtEachSync(t *testing.T) {
 		assert.RequireNoError(t, store.Close())
 	}
 }
+
+func TestPaddedBlockRecordIsRejected(t *testing.T) {
+	t.Parallel()
+	block := &storedBlock{FinalizedBlock: newEmptyBlock(7)}
+	marshalBlock := func(certificateSize int) []byte {
+		block.Certificate = make([]byte, certificateSize)
+		return assert.RequireValue(block.marshalRecord())
+	}
+	honest := marshalBlock(372)
+	assert.RequireValue(verifyBlockRecord(honest, 7, block.Block.ComputeDigest()))
+	// A record of version 1 ends with Zstandard frames, of which a decoder skips this kind.
+	skippableFrame := append([]byte{0x50, 0x2a, 0x4d, 0x18, 0, 4, 0, 0}, make([]byte, 1024)...)
+	for _, padded := range [][]byte{marshalBlock(1024), slices.Concat(honest[:len(honest)-1], skippableFrame)} {
+		_, err := verifyBlockRecord(padded, 7, block.Block.ComputeDigest())
+		assert.CheckErrorText(t, err, "block 7 is padded")
+	}
+}

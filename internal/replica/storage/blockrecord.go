@@ -17,6 +17,16 @@ import (
 // frame of the concatenated envelopes there, which never starts with this byte.
 const blockRecordVersion = 2
 
+// maxCertificateSize exceeds the 372 bytes of a finalization, and would even hold seven signatures.
+const maxCertificateSize = 512
+
+// computeMaxRecordSize bounds each record of block that a party has stored. Zstandard adds less than 1/128
+// and 64 bytes to the envelopes of a record of version 1.
+func computeMaxRecordSize(block *storedBlock) int {
+	envelopeBytes := countEnvelopeBytes(block.Block)
+	return 3 + len(block.Block.Marshal()) + 3 + len(block.Certificate) + 3*len(block.frames) + envelopeBytes + envelopeBytes/128 + 64
+}
+
 var getDecompressor = sync.OnceValue(func() *zstd.Decoder {
 	decoder, _ := zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true)) // It fails only for invalid options.
 	return decoder

@@ -102,6 +102,9 @@ func verifyBlockRecord(record []byte, height uint64, digest protocol.Digest) (*s
 	if actual := block.Block.ComputeDigest(); actual != digest {
 		return nil, fmt.Errorf("block %d has digest %s, expected %s", height, actual, digest)
 	}
+	if limit := computeMaxRecordSize(block); len(record) > limit || len(block.Certificate) > maxCertificateSize {
+		return nil, fmt.Errorf("block %d is padded: it has %d bytes and a certificate of %d, expected at most %d and %d", height, len(record), len(block.Certificate), limit, maxCertificateSize)
+	}
 	return block.packFrames()
 }
 

@@ -110,6 +110,11 @@ func (r *logReader) ReadRange(requested RecordRange, byteLimit int) ([][]byte, e
 	defer cursor.Close()
 	records, err := collectRecords(count, byteLimit, func(offset uint64) ([]byte, error) {
 		record, err := head.readRecord(cursor, level, first+offset)
+		if errors.Is(err, ErrCorrupt) && !r.log.isRecordRetained(level, first+offset) {
+			if kept, keptErr := r.log.readKeptChunk(head, first+offset); keptErr == nil {
+				return kept, nil
+			}
+		}
 		if offset > 0 && r.log.isRecordExpected(level, first+offset) {
 			_ = r.log.checkRecordRead(level, first+offset, err)
 		}

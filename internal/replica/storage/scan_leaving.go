@@ -37,32 +37,34 @@ func (s *logScan) scanLeavingEntries(begin, end uint64) error {
 
 // verifySummary verifies the tags and the kept chunks of the entries of one ID list.
 func (s *logScan) verifySummary(listNumber uint64) error {
+	var keptNumbers []uint64
 	for first := listNumber * chunksPerIDList; first < (listNumber+1)*chunksPerIDList; first += fanOut {
 		tags, err := s.log.readTagRecord(first / fanOut)
 		if err == nil && s.throttle != nil {
 			err = s.throttle(len(tags))
 		}
-		for number := first; number < first+fanOut && err == nil; number++ {
-			if tags.isChunkKept(number) {
-				err = s.scanKeptChunk(number)
-			}
-		}
 		if err != nil {
 			return err
 		}
+		for number := first; number < first+fanOut; number++ {
+			if tags.isChunkKept(number) {
+				keptNumbers = append(keptNumbers, number)
+			}
+		}
 	}
-	return nil
+	return s.scanKeptChunks(keptNumbers)
 }
 
 // restoreSummary writes the kept chunks and the tags of one list, and visits its IDs.
 func (s *logScan) restoreSummary(listNumber uint64, list *idList) error {
+	var keptNumbers []uint64
 	for position := range uint64(chunksPerIDList) {
-		if list.keptMasks[position/fanOut]>>(position%fanOut)&1 == 0 {
-			continue
+		if list.keptMasks[position/fanOut]>>(position%fanOut)&1 == 1 {
+			keptNumbers = append(keptNumbers, listNumber*chunksPerIDList+position)
 		}
-		if err := s.scanKeptChunk(listNumber*chunksPerIDList + position); err != nil {
-			return err
-		}
+	}
+	if err := s.scanKeptChunks(keptNumbers); err != nil {
+		return err
 	}
 	s.hasFetched = true
 	if err := s.log.writeTags(listNumber, list); err != nil || s.visitID == nil {
@@ -74,31 +76,50 @@ func (s *logScan) restoreSummary(listNumber uint64, list *idList) error {
 	return nil
 }
 
-// scanKeptChunk verifies a kept chunk and its attachments.
-func (s *logScan) scanKeptChunk(number uint64) error {
-	record, err := s.head.readRecord(s.log.kept, 0, number)
-	if errors.Is(err, ErrCorrupt) && s.newReader().canFetch() {
-		record, err = s.restoreKeptChunk(number)
-	}
-	if err != nil {
-		return err
-	}
-	var leaves [fanOut]leaf
-	if err := parseLeaves(leaves[:], record, &s.head.dictionary); err != nil {
-		return err
-	}
-	return s.scanAttachments(number, leaves[:])
-}
-
-// restoreKeptChunk prefers the local file, which the archiver has not deleted when it first copies the chunk.
-func (s *logScan) restoreKeptChunk(number uint64) ([]byte, error) {
-	record, err := s.head.readRecord(s.head.tables[0], 0, number)
-	records := [][]byte{record}
-	if err != nil {
-		if records, err = s.newReader().fetchLevel(s.head, 0, number, 1); err != nil {
-			return nil, err
+// scanKeptChunks verifies the kept chunks of one ID list, whose numbers ascend, and their attachments.
+func (s *logScan) scanKeptChunks(numbers []uint64) error {
+	source := keptChunkSource{scan: s}
+	for _, number := range numbers {
+		record, err := s.head.readRecord(s.log.kept, 0, number)
+		if errors.Is(err, ErrCorrupt) && s.newReader().canFetch() {
+			if record, err = source.readChunk(number, numbers[len(numbers)-1]); err == nil {
+				s.hasFetched = true
+				err = s.log.checkWrite(s.log.kept.Repair(number, compressRecords([][]byte{record})...))
+			}
+		}
+		if err != nil {
+			return err
+		}
+		var leaves [fanOut]leaf
+		if err := parseLeaves(leaves[:], record, &s.head.dictionary); err != nil {
+			return err
+		}
+		if err := s.scanAttachments(number, leaves[:]); err != nil {
+			return err
 		}
 	}
-	s.hasFetched = true
-	return records[0], s.log.checkWrite(s.log.kept.Repair(number, compressRecords(records)...))
+	return nil
+}
+
+// keptChunkSource supplies chunks in ascending order. fetched has those from the number first on.
+type keptChunkSource struct {
+	scan    *logScan
+	first   uint64
+	fetched [][]byte
+}
+
+// readChunk prefers the local file, which the archiver has not deleted when it first copies the chunk. Otherwise it
+// requests all chunks up to last, because the ones in between cost less than two requests to a bucket for each kept one.
+func (k *keptChunkSource) readChunk(number, last uint64) (record []byte, err error) {
+	head := k.scan.head
+	if number-k.first >= uint64(len(k.fetched)) {
+		if record, err = head.readRecord(head.tables[0], 0, number); err == nil {
+			return record, nil
+		}
+		if k.fetched, err = k.scan.newReader().fetchLevel(head, 0, number, last+1-number); err != nil {
+			return nil, err
+		}
+		k.first = number
+	}
+	return k.fetched[number-k.first], nil
 }

@@ -28,14 +28,15 @@
 // # Blocks or a snapshot
 //
 // A catch-up runs at the speed of the link, and a payout's frame is about as large as the log entry
-// that a snapshot needs instead. So a replica takes a snapshot in only four cases:
+// that a snapshot needs instead. So a replica takes a snapshot in only five cases:
 //
 //   - Four peers lack a block that it needs.
 //   - The snapshot is RetainedBlockCount blocks ahead, so the peers may have archived the blocks.
 //   - The snapshot is maxReplayEntryDistance entries ahead. The party then counts before it has
 //     fetched them.
-//   - The snapshot is minSnapshotEntryDistance entries ahead, and either the replica is not a
-//     member yet or the requests average more than maxReplayBytes.
+//   - By their headers, the blocks up to the snapshot have minSavedBytes more than maxReplayBytes for
+//     each entry. Large messages cause that, and so do retries, lookups and refusals.
+//   - The replica is not a member yet, and the snapshot is minSnapshotEntryDistance entries ahead.
 //
 // # Choosing peers
 //

@@ -96,6 +96,7 @@ func (r *HeaderReader) fetchRange(ctx context.Context, requested *wire.HeaderRan
 		}
 		return complete, nil
 	})
+	r.service.recordHeaders(proven)
 	return proven, err
 }
 

@@ -38,11 +38,10 @@ type Service struct {
 	// blockedCount is the number of open calls of ReportBlocked.
 	blockedCount atomic.Int64
 
-	mutex sync.Mutex // guards the fields below
-	peers [protocol.PartyCount + 1]peer
-	// fetchedFrameBytes and fetchedRequestCount are decaying sums over the recent ranges.
-	fetchedFrameBytes, fetchedRequestCount float64
-	fetchedRanges                          rangeCounter
+	mutex         sync.Mutex // guards the fields below
+	peers         [protocol.PartyCount + 1]peer
+	replaySizes   replaySizes
+	fetchedRanges rangeCounter
 	// isPending is true while this party is not a member yet.
 	isPending bool
 	// connected is closed and replaced whenever a connection begins.

@@ -17,13 +17,15 @@ import (
 )
 
 const (
-	// A snapshot that is fewer entries ahead than this saves less time than its restart takes.
+	// A pending member takes a snapshot that is minSnapshotEntryDistance entries ahead.
 	minSnapshotEntryDistance = 1 << 20
 	// maxReplayEntryDistance bounds a replay to about 330 MB. The entries below a snapshot are fetched in the background.
 	maxReplayEntryDistance = 1 << 22
 	// maxReplayBytes is the size of a request in its envelope's frame up to which replaying
 	// blocks is as fast. A snapshot needs the entries, which take about half of that.
-	maxReplayBytes    = 160
+	maxReplayBytes = 160
+	// minSavedBytes take 8 s at 100 Mbit/s. A smaller saving is not worth the restart and the backfill.
+	minSavedBytes     = 96 << 20
 	offerPollInterval = time.Second
 )
 
@@ -85,27 +87,28 @@ func (s *Service) isFarAhead(height, treeSize uint64, store pendingStore) bool {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	entryCount := treeSize - min(treeSize, store.GetSize())
 	// A pending member cannot replay blocks.
-	isReplaySlower := s.isPending || s.fetchedFrameBytes > maxReplayBytes*s.fetchedRequestCount
-	return isReplaySlower && height > ownHeight && treeSize >= store.GetSize()+minSnapshotEntryDistance
+	if s.isPending {
+		return height > ownHeight && entryCount >= minSnapshotEntryDistance
+	}
+	return s.replaySizes.estimateFrameBytes(ownHeight, height) >= float64(minSavedBytes+maxReplayBytes*entryCount)
 }
 
-// recordEnvelopes keeps a moving average of the size of the requests that are replayed,
-// and counts the range for the window.
+func (s *Service) recordHeaders(blocks []protocol.FinalizedBlock) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.replaySizes.addHeaders(blocks)
+}
+
+// recordEnvelopes measures the compression of the replayed envelopes, and counts the range for the window.
 func (s *Service) recordEnvelopes(envelopes []*protocol.Envelope) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(envelopes) > 0 {
 		s.fetchedRanges.addRange(time.Now(), s.getTargetLatency())
 	}
-	s.fetchedFrameBytes -= s.fetchedFrameBytes / 64
-	s.fetchedRequestCount -= s.fetchedRequestCount / 64
-	for _, envelope := range envelopes {
-		if envelope.Kind == protocol.KindRequests {
-			s.fetchedFrameBytes += float64(len(envelope.Frame))
-			s.fetchedRequestCount += float64(len(envelope.Requests))
-		}
-	}
+	s.replaySizes.addEnvelopes(envelopes)
 }
 
 // WaitForSnapshot returns the arguments of storage.InstallSnapshot for a snapshot that three

@@ -63,22 +63,36 @@ func TestSnapshotMustMatchAgreedDigest(t *testing.T) {
 	assert.CheckErrorText(t, err, "the snapshot has digest")
 }
 
+// recordReplay gives service the first blockCount headers, and an envelope whose frame has a quarter of its decoded size.
+func recordReplay(service *Service, blockCount, frameBytesPerBlock uint64) {
+	blocks := make([]protocol.FinalizedBlock, blockCount)
+	for i := range blocks {
+		blocks[i].Block = &protocol.Block{Height: uint64(i + 1), Envelopes: []protocol.EnvelopeRef{{Size: uint32(4 * frameBytesPerBlock)}}}
+	}
+	service.recordHeaders(blocks)
+	service.replaySizes.frameBytes, service.replaySizes.decodedBytes = 1, 4
+}
+
 func TestSnapshotIsTakenOnlyIfItIsFaster(t *testing.T) {
 	store := newTestStore(t, 0)
 	for _, c := range []struct {
-		requestBytes     int
-		height, treeSize uint64
-		expected         bool
+		requestBytes, requestCount, height, treeSize uint64
+		expected                                     bool
 	}{
-		{0, 9000, 2 * minSnapshotEntryDistance, false},
-		{80, 9000, 2 * minSnapshotEntryDistance, false},
-		{80, 9000, store.GetSize() + maxReplayEntryDistance, true},
-		{300, 9000, 2 * minSnapshotEntryDistance, true},
-		{300, 9000, minSnapshotEntryDistance / 2, false},
-		{80, storage.RetainedBlockCount, 100, true},
+		{0, 0, 9000, 2 << 20, false},
+		{80, 2 << 20, 9000, 2 << 20, false},
+		{80, maxReplayEntryDistance, 9000, store.GetSize() + maxReplayEntryDistance, true},
+		{300, 2 << 20, 9000, 2 << 20, true},
+		{300, 1 << 19, 9000, 1 << 19, false},
+		{80, 100, storage.RetainedBlockCount, 100, true},
+		{16 << 10, 33_000, 700, 33_000, true},
+		{16 << 10, 33_000, 33_000, 33_000, true},
+		{16 << 10, 3000, 700, 3000, false},
+		// Retries add no entry.
+		{80, 2 << 20, 9000, 0, true},
 	} {
 		service := New(discardLogger, nil)
-		service.recordEnvelopes([]*protocol.Envelope{{Kind: protocol.KindRequests, Frame: make([]byte, 10*c.requestBytes), Requests: make([]protocol.Request, 10)}})
+		recordReplay(service, headersPerResponse, c.requestBytes*c.requestCount/c.height)
 		if actual := service.isFarAhead(c.height, c.treeSize, store); actual != c.expected {
 			t.Errorf("isFarAhead is %t for %+v", actual, c)
 		}
@@ -104,7 +118,7 @@ func TestDelayedSnapshotIsDiscardedAfterCatchUp(t *testing.T) {
 			conn.Send(&wire.StoreResponse{Snapshots: []*wire.SnapshotOffer{offer}, Records: EncodeRecords([][]byte{snapshot})})
 		}
 	})
-	client.recordEnvelopes([]*protocol.Envelope{{Kind: protocol.KindRequests, Frame: make([]byte, 2*maxReplayBytes), Requests: make([]protocol.Request, 1)}})
+	recordReplay(client, 1, 2*maxReplayBytes*offer.TreeSize)
 	if fetched := client.pollSnapshots(t.Context(), store, 1, &tally, new(pageDownload)); fetched == nil || !bytes.Equal(fetched.Root, snapshot) {
 		t.Fatal("the snapshot is absent or differs while the store is behind")
 	}
