@@ -274,9 +274,11 @@ type JobResult struct {
 	// Concatenated hashes of the multiproof for the sorted, distinct indexes.
 	Proof []byte `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`
 	// For KIND_READ. It is empty for a cancellation and for an archived message.
-	Messages      [][]byte `protobuf:"bytes,9,rep,name=messages,proto3" json:"messages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Messages [][]byte `protobuf:"bytes,9,rep,name=messages,proto3" json:"messages,omitempty"`
+	// For KIND_READ. An archive or a peer may have an empty message, but has not answered in time.
+	HasPendingMessages bool `protobuf:"varint,10,opt,name=has_pending_messages,json=hasPendingMessages,proto3" json:"has_pending_messages,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *JobResult) Reset() {
@@ -356,6 +358,13 @@ func (x *JobResult) GetMessages() [][]byte {
 		return x.Messages
 	}
 	return nil
+}
+
+func (x *JobResult) GetHasPendingMessages() bool {
+	if x != nil {
+		return x.HasPendingMessages
+	}
+	return false
 }
 
 // ResultEntries has the index, entry and logged salt of each position of a result.
@@ -1517,7 +1526,7 @@ const file_signing_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_PAYOUTS\x10\x01\x12\x13\n" +
 	"\x0fKIND_CHECKPOINT\x10\x02\x12\r\n" +
-	"\tKIND_READ\x10\x03\"\xfb\x01\n" +
+	"\tKIND_READ\x10\x03\"\xad\x02\n" +
 	"\tJobResult\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x18\n" +
@@ -1528,7 +1537,9 @@ const file_signing_proto_rawDesc = "" +
 	"checkpoint\x123\n" +
 	"\aentries\x18\x05 \x01(\v2\x19.custody.v1.ResultEntriesR\aentries\x12\x14\n" +
 	"\x05proof\x18\b \x01(\fR\x05proof\x12\x1a\n" +
-	"\bmessages\x18\t \x03(\fR\bmessages\"\xbc\x01\n" +
+	"\bmessages\x18\t \x03(\fR\bmessages\x120\n" +
+	"\x14has_pending_messages\x18\n" +
+	" \x01(\bR\x12hasPendingMessages\"\xbc\x01\n" +
 	"\rResultEntries\x12!\n" +
 	"\findex_deltas\x18\x01 \x03(\x12R\vindexDeltas\x12-\n" +
 	"\x12previous_distances\x18\x02 \x03(\x04R\x11previousDistances\x12)\n" +

@@ -34,8 +34,8 @@ type fixture struct {
 	// cosigned provides the result of each WaitForHead.
 	cosigned chan *wire.Checkpoint
 	// FetchOpenings supplies no message unless hasArchive is set. fetches then gets the arguments of its first call.
-	fetches    chan archiveFetch
-	hasArchive atomic.Bool
+	fetches                   chan archiveFetch
+	hasArchive, isArchiveSlow atomic.Bool
 }
 
 type archiveFetch struct {
@@ -100,16 +100,16 @@ func (f *fixture) ReadOpenings(indexes []uint64) ([][]byte, error) {
 	return openings, err
 }
 
-func (f *fixture) FetchOpenings(ctx context.Context, indexes []uint64) [][]byte {
+func (f *fixture) FetchOpenings(ctx context.Context, indexes []uint64) ([][]byte, bool) {
 	if !f.hasArchive.Load() {
-		return f.Log.FetchOpenings(ctx, indexes)
+		return make([][]byte, len(indexes)), f.isArchiveSlow.Load()
 	}
 	deadline, _ := ctx.Deadline()
 	select {
 	case f.fetches <- archiveFetch{indexes, deadline, errors.Is(ctx.Err(), context.Canceled)}:
 	default:
 	}
-	return assert.RequireValue(f.Log.ReadOpenings(indexes))
+	return assert.RequireValue(f.Log.ReadOpenings(indexes)), false
 }
 
 func (f *fixture) connectSigner() *transport.Conn {

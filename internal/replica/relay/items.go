@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	// messageFetchTimeout bounds the wait of one job for archived messages. Their lookups then get the code archived.
+	// messageFetchTimeout bounds the wait of one job for archived messages. The coordinator then asks again.
+	// The peers' reads of their archives continue meanwhile, and they keep the results for a later job.
 	// It is below the time after which a coordinator suspects the party.
 	messageFetchTimeout = health.ResponseTimeout / 2
 	messagesPerFetch    = 256
@@ -145,7 +146,9 @@ func (j *job) fetchMessages(indexes []uint64, absentItems []int, messages [][]by
 		for i, item := range batch {
 			absentIndexes[i] = indexes[item]
 		}
-		for i, opening := range j.config.Store.FetchOpenings(ctx, absentIndexes) {
+		openings, isPending := j.config.Store.FetchOpenings(ctx, absentIndexes)
+		j.hasPendingMessages = j.hasPendingMessages || isPending
+		for i, opening := range openings {
 			if messages[batch[i]], err = j.reserveMessage(opening); err != nil {
 				return err
 			}

@@ -47,6 +47,8 @@ type job struct {
 
 	budget        *quota.Budget
 	reservedBytes int
+	// hasPendingMessages is true if a message of a KIND_READ may be absent only because its source is slow.
+	hasPendingMessages bool
 
 	// id is 0 until the job is sent to the signer.
 	id uint64
@@ -199,7 +201,7 @@ func (j *job) obtainResult() (*wire.JobResult, error) {
 	}
 	result := &wire.JobResult{Checkpoint: evidence.Checkpoint, Proof: evidence.Proof}
 	if j.request.Kind == wire.Job_KIND_READ {
-		result.Entries, result.Messages = j.encodeEntries(evidence), messages
+		result.Entries, result.Messages, result.HasPendingMessages = j.encodeEntries(evidence), messages, j.hasPendingMessages
 		return result, nil
 	}
 	defer prometheus.NewTimer(j.config.SignSeconds).ObserveDuration()

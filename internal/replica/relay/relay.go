@@ -24,7 +24,7 @@ type Store interface {
 	ReadSaltedEntries(indexes []uint64) ([]storage.SaltedEntry, error)
 	ReadRecords(indexes []uint64) ([]storage.Record, error)
 	ReadOpenings(indexes []uint64) ([][]byte, error)
-	FetchOpenings(ctx context.Context, indexes []uint64) [][]byte
+	FetchOpenings(ctx context.Context, indexes []uint64) (openings [][]byte, isPending bool)
 	HoldEntries(ctx context.Context, indexes []uint64, notAfterMS uint64, reach storage.Reach) error
 }
 

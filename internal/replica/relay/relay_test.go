@@ -154,6 +154,23 @@ func TestFirstReadFetchesAllArchivedMessagesTogetherWithinOneSecond(t *testing.T
 	}
 }
 
+func TestReadTellsSlowArchiveFromAbsentMessage(t *testing.T) {
+	f := startFixture(t)
+	c, checkpoint := f.connectSubmitter("a"), f.AppendRecords(relaytest.NewRequest([32]byte{7}, []byte("stored")))
+	f.archived.Store(checkpoint.Size-1, true)
+	for _, isSlow := range []bool{false, true} {
+		f.isArchiveSlow.Store(isSlow)
+		builder := protocol.NewEnvelopeBuilderOfKind(protocol.KindLookups, "backend")
+		builder.AddRequest("id", "", nil)
+		f.openSubmission(builder.Sign(protocol.Digest{}, time.Now(), protocoltest.DeriveKey("backend"))).SetOutcome([]uint64{checkpoint.Size - 1}, checkpoint.Size)
+		c.sendJob(c.newJob(wire.Job_KIND_READ, 0))
+		f.cosigned <- checkpoint
+		if result := c.receiveResponse().GetResult(); len(result.GetMessages()) != 1 || result.HasPendingMessages != isSlow {
+			t.Errorf("got result %v, expected has_pending_messages %t", result, isSlow)
+		}
+	}
+}
+
 func TestLookupReadsTheStoredMessageAndSignsTheSentOne(t *testing.T) {
 	f := startFixture(t)
 	c := f.connectSubmitter("a")

@@ -161,8 +161,10 @@ func (a *archiveSource) readRecords(ctx context.Context, requested RecordRange, 
 // readRange reports an object as corrupt if its read fails twice, and isObjectFault holds in between.
 func (a *archiveSource) readRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
 	data, err := a.Bucket.ReadObject(ctx, name, offset, length)
-	if err == nil || !a.isObjectFault(ctx, err) {
+	if err == nil || errors.Is(err, bucket.ErrInconclusive) {
 		return data, err
+	} else if !a.isObjectFault(ctx, err) {
+		return nil, fmt.Errorf("%w: %w", bucket.ErrInconclusive, err)
 	}
 	if data, err = a.Bucket.ReadObject(ctx, name, offset, length); err != nil && ctx.Err() == nil && !errors.Is(err, bucket.ErrInconclusive) {
 		return nil, durable.NewCorruptError("read the object: %w", err)

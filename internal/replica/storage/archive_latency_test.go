@@ -40,7 +40,8 @@ func TestScatteredMessagesAreFetchedConcurrently(t *testing.T) {
 			indexes[i] = uint64(1 + i*stride)
 		}
 		start := time.Now()
-		for i, opening := range s.FetchOpenings(t.Context(), indexes) {
+		openings, _ := s.FetchOpenings(t.Context(), indexes)
+		for i, opening := range openings {
 			if expected := chain.records[indexes[i]].Attachment; !bytes.Equal(opening, expected) {
 				t.Errorf("entry %d has the opening %q, expected %q", indexes[i], opening, expected)
 			}

@@ -41,7 +41,8 @@ func TestDeletedDataIsReadThroughArchive(t *testing.T) {
 	assert.RequireNoError(t, s.scrubber.scrubRanges(skipThrottling))
 	s.bucket.setFault(noFault)
 	assert.RequireNoError(t, s.chain.compareReads(t, s.NewReader(t.Context(), ReachPublic), 7))
-	for i, opening := range s.FetchOpenings(t.Context(), []uint64{1, 2, 8000}) {
+	openings, _ := s.FetchOpenings(t.Context(), []uint64{1, 2, 8000})
+	for i, opening := range openings {
 		if expected := s.chain.records[[]int{1, 2, 8000}[i]].Attachment; !slices.Equal(opening, expected) {
 			t.Errorf("opening %d is %q, expected %q", i, opening, expected)
 		}
@@ -643,5 +644,22 @@ func TestKeptChunksAreFetchedAndServedTogether(t *testing.T) {
 	s.reopen(nil)
 	for _, index := range keptIndexes {
 		assert.RequireValue(s.ReadEntry(uint64(index)))
+	}
+}
+
+func TestOnlyAbsentMessageIsNotPending(t *testing.T) {
+	t.Parallel()
+	s := newAgedStore(t, getAgedChain())
+	assert.RequireNoError(t, os.Remove(getSegmentPath(s.bucket.directory, "", 0)))
+	for _, fault := range []bucketFault{throttlesFault, failsFault, emptyFault, hangsFault, noFault} {
+		s.bucket.setFault(fault)
+		ctx, cancel := context.WithCancel(t.Context())
+		if fault == hangsFault {
+			cancel()
+		}
+		if openings, isPending := s.FetchOpenings(ctx, []uint64{s.GetSize() - 1}); openings[0] != nil || isPending != (fault != noFault) {
+			t.Errorf("with fault %d the opening is %q, and isPending is %t", fault, openings[0], isPending)
+		}
+		cancel()
 	}
 }

@@ -165,8 +165,8 @@ func (l *Log) ReadOpenings(indexes []uint64) ([][]byte, error) {
 func (*Log) HoldEntries(context.Context, []uint64, uint64, storage.Reach) error { return nil }
 
 // FetchOpenings implements relay.Store, for a party without an archive or peers.
-func (*Log) FetchOpenings(_ context.Context, indexes []uint64) [][]byte {
-	return make([][]byte, len(indexes))
+func (*Log) FetchOpenings(_ context.Context, indexes []uint64) ([][]byte, bool) {
+	return make([][]byte, len(indexes)), false
 }
 
 // ReadSaltedEntries implements relay.Store.
