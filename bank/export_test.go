@@ -30,6 +30,10 @@ func (b *testBank) exportBatch(number int) ([]byte, error) {
 // acceptAndExport accepts a new batch, and returns the identifiers of its export.
 func (b *testBank) acceptAndExport(number int, receipts ...*receipt.Receipt) []exportedIDs {
 	b.checkOutcomes(receipts, slices.Repeat([]string{"accepted"}, len(receipts))...)
+	return b.listExportedIDs(number)
+}
+
+func (b *testBank) listExportedIDs(number int) []exportedIDs {
 	var document struct {
 		IDs []exportedIDs `xml:"CstmrCdtTrfInitn>PmtInf>CdtTrfTxInf>PmtId"`
 	}

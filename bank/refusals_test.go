@@ -141,3 +141,16 @@ func TestFailedRefusalHidesNoPendingOne(t *testing.T) {
 	}
 	b.checkSuccessorOutcome(unrelated, accepted)
 }
+
+func TestFirstLedgerHoldsOnlyTheFamiliesOfAStoppedRefusal(t *testing.T) {
+	s := newService(t)
+	refused, other, imported := s.signPayout("refused"), s.signPayout("other"), s.signPayout("imported")
+	b := s.createBank(t, ownBank, ownKeys, "imported")
+	_, err := b.recordRefusals(0, refused)
+	assert.CheckErrorText(t, err, "then repeat this refusal")
+	b.checkOutcome(imported, earlier)
+	b.checkRunFails("has not finished", refused)
+	b.checkOutcome(other, accepted)
+	assert.RequireValue(b.recordRefusals(allBooked, refused))
+	b.checkOutcome(refused, "has refused")
+}

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"slices"
-	"strings"
 
 	"github.com/purlane/custody/internal/iso20022"
 	"github.com/purlane/custody/internal/platform/parallel"
@@ -20,8 +18,8 @@ func (l *Ledger) ReadReturnFile(input io.Reader) (requestIDs []string, err error
 	if err := l.updateIndex(); err != nil {
 		return nil, err
 	}
-	matcher := &returnMatcher{Ledger: l, transfers: map[indexKey]func() ([]payoutIDs, error){}}
-	isReturned, quotedIDs := map[string]bool{}, map[string][]quotedID{}
+	matcher := &returnMatcher{Ledger: l, groups: map[indexKey]func() (*transferGroup, error){}}
+	isReturned, quotedIDs := map[string]bool{}, &quotedIDSet{idByKey: map[quotedKey]*quotedID{}}
 	tasks := parallel.NewOrdered(func(chunk []resolvedReturn) error {
 		for _, next := range chunk {
 			if next.err == nil && isReturned[next.requestID] {
@@ -32,8 +30,7 @@ func (l *Ledger) ReadReturnFile(input io.Reader) (requestIDs []string, err error
 			}
 			isReturned[next.requestID], requestIDs = true, append(requestIDs, next.requestID)
 			if !exportIDSyntax.MatchString(next.InstructionID) {
-				folded := strings.ToLower(next.EndToEndID)
-				quotedIDs[folded] = append(quotedIDs[folded], quotedID{next.EndToEndID, next.Line, next.transferKey})
+				quotedIDs.addReturn(&next)
 			}
 		}
 		return nil
@@ -50,8 +47,8 @@ func (l *Ledger) ReadReturnFile(input io.Reader) (requestIDs []string, err error
 		}
 	})
 	startChunk()
-	if err = cmp.Or(tasks.Wait(), err); err == nil && len(quotedIDs) > 0 {
-		err = l.checkImportedIDs(quotedIDs)
+	if err = cmp.Or(tasks.Wait(), err); err == nil && len(quotedIDs.sizes) > 0 {
+		err = matcher.checkUnambiguous(quotedIDs)
 	}
 	if err != nil {
 		return nil, l.index.discardIfCorrupt(err)
@@ -76,38 +73,4 @@ func (m *returnMatcher) resolveReturns(chunk []resolvedReturn) []resolvedReturn 
 		}
 	}
 	return chunk
-}
-
-// quotedID is the OrgnlEndToEndId of a return that has no InstrId of this ledger.
-type quotedID struct {
-	text        string
-	line        int
-	transferKey indexKey
-}
-
-// checkImportedIDs fails if one of quotedIDs, whose keys are in lower case, may be an altered ID of an imported payout.
-// The index has no parts of IDs, so it reads the import once.
-func (l *Ledger) checkImportedIDs(quotedIDs map[string][]quotedID) error {
-	var sizes []int
-	for folded := range quotedIDs {
-		if !slices.Contains(sizes, len(folded)) {
-			sizes = append(sizes, len(folded))
-		}
-	}
-	return l.batches[0].scanFile(l.getBatchPath(0), func(line []byte, _ int64) error {
-		payout, isMessage := parseImportedLine(line)
-		for _, id := range [...]string{strings.ToLower(payout.RequestID), strings.ToLower(payout.EndToEndID)} {
-			for _, size := range sizes {
-				if size > len(id) {
-					continue
-				}
-				for _, quoted := range slices.Concat(quotedIDs[id[:size]], quotedIDs[id[len(id)-size:]]) {
-					if !isMessage || quoted.transferKey == computeTransferKey(payout.Account, payout.Amount) {
-						return fmt.Errorf("line %d: OrgnlEndToEndId %q may be that of payout %q from before this ledger began; %s", quoted.line, quoted.text, payout.RequestID, iso20022.ManualReturnHint)
-					}
-				}
-			}
-		}
-		return nil
-	})
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -56,7 +55,13 @@ type exportedPayout struct {
 // payoutIDs is the part of an exportedPayout that identifies it.
 type payoutIDs struct {
 	requestID, endToEndID, exportID string
-	at                              location
+}
+
+// transferGroup has the payouts of the batches with one keyTransfer, the latest first.
+type transferGroup struct {
+	payouts []payoutIDs
+	// locationByID has one of the payouts with each end-to-end ID.
+	locationByID map[string]location
 }
 
 func (l *Ledger) readExportedPayout(at location) (*exportedPayout, error) {
@@ -72,9 +77,9 @@ func (l *Ledger) readExportedPayout(at location) (*exportedPayout, error) {
 // returnMatcher finds the payouts of one file's returns. It is safe for concurrent use.
 type returnMatcher struct {
 	*Ledger
-	// mutex guards transfers, which caches listTransfers.
-	mutex     sync.Mutex
-	transfers map[indexKey]func() ([]payoutIDs, error)
+	// mutex guards groups, which caches readGroup.
+	mutex  sync.Mutex
+	groups map[indexKey]func() (*transferGroup, error)
 }
 
 // findReturnedPayout prefers an OrgnlInstrId of this ledger's form. Any other is that of a message between banks.
@@ -122,36 +127,36 @@ func (m *returnMatcher) findByExportID(returned *iso20022.Return) (*exportedPayo
 	return exported, nil
 }
 
-// listTransfers returns the payouts of the batches that have a keyTransfer.
-func (m *returnMatcher) listTransfers(key indexKey) ([]payoutIDs, error) {
+func (m *returnMatcher) loadGroup(key indexKey) (*transferGroup, error) {
 	m.mutex.Lock()
-	read := m.transfers[key]
+	read := m.groups[key]
 	if read == nil {
-		read = sync.OnceValues(func() ([]payoutIDs, error) { return m.readTransfers(key) })
-		m.transfers[key] = read
+		read = sync.OnceValues(func() (*transferGroup, error) { return m.readGroup(key) })
+		m.groups[key] = read
 	}
 	m.mutex.Unlock()
 	return read()
 }
 
-func (l *Ledger) readTransfers(key indexKey) (transfers []payoutIDs, err error) {
+func (l *Ledger) readGroup(key indexKey) (*transferGroup, error) {
 	locations, err := l.index.listLocations(key)
 	if err != nil {
 		return nil, err
 	}
-	for _, at := range locations {
+	group := &transferGroup{make([]payoutIDs, len(locations)), make(map[string]location, len(locations))}
+	for i, at := range locations {
 		exported, err := l.readExportedPayout(at)
 		if err != nil {
 			return nil, err
 		}
 		// The clones let the rest of the line be freed.
-		transfers = append(transfers, payoutIDs{strings.Clone(exported.RequestID), strings.Clone(exported.EndToEndID), exported.exportID, at})
+		group.payouts[i] = payoutIDs{strings.Clone(exported.RequestID), strings.Clone(exported.EndToEndID), exported.exportID}
+		group.locationByID[group.payouts[i].endToEndID] = at
 	}
-	return transfers, nil
+	return group, nil
 }
 
-// findByEndToEndID compares the return with every payout of the batches that has its account and amount.
-// The caller must compare it with the import.
+// findByEndToEndID returns a payout with the return's account, amount and exact ID. Only checkUnambiguous shows that no other one fits.
 func (m *returnMatcher) findByEndToEndID(returned *iso20022.Return) (*exportedPayout, error) {
 	quoted := returned.EndToEndID
 	if quoted == "" {
@@ -161,23 +166,18 @@ func (m *returnMatcher) findByEndToEndID(returned *iso20022.Return) (*exportedPa
 	if err != nil {
 		return nil, err
 	}
-	transfers, err := m.listTransfers(computeTransferKey(account, amount))
+	group, err := m.loadGroup(computeTransferKey(account, amount))
 	if err != nil {
 		return nil, err
 	}
-	position := slices.IndexFunc(transfers, func(ids payoutIDs) bool { return ids.endToEndID == quoted })
-	if position < 0 {
+	at, isFound := group.locationByID[quoted]
+	if !isFound {
 		return nil, fmt.Errorf("no batch of this ledger has a payout of %s to %.64q with the OrgnlEndToEndId %.64q; only the return of a whole payout is recorded from a file", amount, account, quoted)
 	}
-	for i, other := range transfers {
-		if i != position && (mayBeAlteredID(quoted, other.endToEndID) || mayBeAlteredID(quoted, other.requestID) || mayBeAlteredID(quoted, other.exportID)) {
-			return nil, fmt.Errorf("OrgnlEndToEndId %q is ambiguous: the payouts %q and %q have the same account and amount, and it may be the ID of either, whole, cut or in another letter case; %s",
-				quoted, transfers[position].requestID, other.requestID, iso20022.ManualReturnHint)
-		}
-	}
+	match, err := m.readExportedPayout(at)
 	// The import has neither the export IDs of a lost ledger, nor the end_to_end_id of a payout that was given as an ID.
-	if match := transfers[position]; quoted != match.exportID && (mayBeExportID(quoted, m.batches[0].Number) || m.bareIDSize > 0 && quoted != match.requestID) {
+	if err == nil && quoted != match.exportID && (mayBeExportID(quoted, m.batches[0].Number) || m.bareIDSize > 0 && quoted != match.RequestID) {
 		return nil, fmt.Errorf("OrgnlEndToEndId %q may be that of a payout from before this ledger began; %s", quoted, iso20022.ManualReturnHint)
 	}
-	return m.readExportedPayout(transfers[position].at)
+	return match, err
 }

@@ -119,6 +119,7 @@ func TestUnloggedImportedIDNeedsAReturnOfEachLoggedSpelling(t *testing.T) {
 // An earlier version of the ledger has paid each spelling.
 func TestEachPaidSpellingNeedsItsOwnReturn(t *testing.T) {
 	s, spellings := newService(t), listSpellings(1)
+	spellings = append(spellings, "0bCdEf"+spellings[0][6:])
 	var paid []*receipt.Receipt
 	var booked string
 	for _, spelling := range spellings {
@@ -156,4 +157,18 @@ func TestIndexOfVersion2IsRebuilt(t *testing.T) {
 	b.checkOutcome(b.signPayout(spellings[0]), nameMember(spellings[1]))
 	assert.RequireNoError(t, os.WriteFile(filepath.Join(directory, "v2-2-2-00.run"), nil, 0o600))
 	b.checkRunFails("the journal has only 1", b.signPayout("new"))
+}
+
+// An earlier version of the ledger has paid one spelling, and refused another.
+func TestRefusedSpellingHidesNoPayment(t *testing.T) {
+	b, spellings := newService(t).createBank(t, ownBank, ownKeys), listSpellings(1)
+	paid := b.signPayout(spellings[0])
+	b.checkOutcome(paid, accepted)
+	assert.RequireNoError(t, b.useLedger(func(ledger *Ledger) error {
+		_, err := ledger.commitEmptyBatch(record{Refused: spellings[1:2]})
+		return err
+	}))
+	b.checkOutcome(b.signReplacement("second", paid), nameMember(spellings[0])+" is accepted in batch 1")
+	assert.RequireValue(b.recordReturn(spellings[0]))
+	b.checkOutcome(b.signReplacement("third", paid), fmt.Sprintf("has refused payout %q", spellings[1]))
 }

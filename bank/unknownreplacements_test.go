@@ -88,7 +88,6 @@ func TestReplacementImportedAsIDBlocksRefusalOfUnloggedFirstPayout(t *testing.T)
 func TestProxyCannotHideImportedID(t *testing.T) {
 	logtest.Simulate(t, func(t *testing.T) {
 		b := newService(t).createBank(t, ownBank, ownKeys, "ORDER-8")
-		b.RulesVersion = protocol.BlockVersion5
 		log := b.NewLog()
 		addPayout(log, "backend", "ORDER-8")
 		unpaid := addPayout(log, "backend", "order-8")
@@ -200,4 +199,55 @@ func TestSearchForImportedReplacementsNeedsSignedHeads(t *testing.T) {
 	b.checkPaidIDs("")
 	s.signsNoHeads = false
 	b.checkOutcome(first, accepted)
+}
+
+// The ledger of this test reads the start of the parties' real logs.
+func TestImportedIDMayReplaceAnyPayoutOfAnOldLog(t *testing.T) {
+	for _, isOld := range []bool{false, true} {
+		logtest.Simulate(t, func(t *testing.T) {
+			b := newService(t).createBank(t, ownBank, ownKeys, "second")
+			b.RulesVersion = protocol.BlockVersion4
+			log := b.NewLog()
+			if isOld {
+				addPayout(log, "backend", "second")
+			}
+			log.AddEntries(b.ListActivationEntries(protocol.BlockVersion5)...)
+			if !isOld {
+				addPayout(log, "backend", "second")
+			}
+			first := addPayout(log, "backend", "first")
+			view := log.Publish()
+			outcomes, err := b.acceptFromParties(view, view.CreateReceipt(first))
+			if isOld {
+				assert.CheckErrorText(t, err, mayReplaceFirst)
+			} else if err != nil || outcomes[0] != accepted {
+				t.Errorf("outcomes are %q and the error is %v, expected %s", outcomes, err, accepted)
+			}
+		})
+	}
+}
+
+func TestEarlyReplacementBlocksAFirstPayoutFromAfterTheImport(t *testing.T) {
+	s := newService(t)
+	s.hasOldRequests = true
+	early := s.signPayout("second", func(p *receipt.Payout) { p.Replaces = "first" })
+	b := s.createBank(t, ownBank, ownKeys, "second", "unlogged")
+	first := s.signPayout("first")
+	b.checkRunFails(mayReplaceFirst, first)
+	assert.RequireValue(b.acceptWithOptions(AcceptOptions{HasNoUnknownReplacements: true}, early))
+	b.checkOutcomes([]*receipt.Receipt{first, s.signPayout("other")}, nameMember("second"), accepted)
+}
+
+// A proxy can replay any absence to a run that knows no current size.
+func TestRunWithoutQuorumReliesOnNoAbsence(t *testing.T) {
+	s := newService(t)
+	unpaid := s.signPayout("ab-8")
+	b := s.createBank(t, ownBank, ownKeys, "AB-8")
+	assert.CheckErrorText(t, b.useLedger(func(ledger *Ledger) error {
+		ledger.fetchState = func(context.Context, *receipt.Policy, time.Time, logclient.Options) (*logclient.CurrentState, error) {
+			return &logclient.CurrentState{Policy: b.Policy}, errors.New("no quorum")
+		}
+		_, err := ledger.Accept(t.Context(), bytes.NewReader(formatReceipts(unpaid)), AcceptOptions{AllowWithoutQuorum: true})
+		return err
+	}), `whether the log lacks request_id "AB-8"`)
 }

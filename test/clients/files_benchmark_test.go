@@ -44,11 +44,14 @@ func splitDocument(document string) (header, footer string) {
 
 func formatAmount(row int) string { return fmt.Sprintf("%d.%02d", 1+row*7919%900, row%100) }
 
+// formatEndToEndID has a fixed width, since a return is ambiguous if its ID is the start of another with the same account and amount.
+func formatEndToEndID(prefix string, row int) string { return fmt.Sprintf("%s%08d", prefix, row) }
+
 // writePayouts returns the options that the file needs.
 func writePayouts(b *testing.B, path, format, prefix string) (options []string) {
 	if format == "pain" {
 		header, footer := splitDocument(isotest.FormatInitiation("", "@"))
-		writeRows(b, path, header, footer, func(row int) string { return isotest.FormatTransfer(fmt.Sprint(prefix, row), formatAmount(row)) })
+		writeRows(b, path, header, footer, func(row int) string { return isotest.FormatTransfer(formatEndToEndID(prefix, row), formatAmount(row)) })
 		return []string{"--key", "key-0"}
 	}
 	columns, values := "", ""
@@ -93,7 +96,9 @@ func BenchmarkFiles(b *testing.B) {
 			if format == "pain" {
 				measureCommand("export", `exec "$0" bank export --state ledger --batch 1 >exported`)
 				header, footer := splitDocument(isotest.FormatReturns("@"))
-				writeRows(b, filepath.Join(directory, "returns"), header, footer, func(row int) string { return isotest.FormatReturn("", fmt.Sprint(prefix, row), formatAmount(row)) })
+				writeRows(b, filepath.Join(directory, "returns"), header, footer, func(row int) string {
+					return isotest.FormatReturn("", formatEndToEndID(prefix, row), formatAmount(row))
+				})
 				measureCommand("return", `exec "$0" bank return --state ledger --file returns >/dev/null`)
 			}
 			b.Log(report)
