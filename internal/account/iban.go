@@ -57,6 +57,18 @@ func IsIBAN(account string) bool {
 	return hasForm && receipt.CheckAccount(account) == nil
 }
 
+// CheckCountry returns an error if a normalized account has the form and the check digits of an IBAN, but no country has such IBANs.
+// One random identifier in 5,400 does by chance, and has then lost its letter case, which a UUID does not need.
+func CheckCountry(account string) error {
+	if IsIBAN(account) || receipt.IsUUID(account) {
+		return nil
+	}
+	if _, hasForm := receipt.NormalizeIBAN(account); hasForm {
+		return fmt.Errorf("%.64q would be signed in upper case and paid as an IBAN, since it has an IBAN's check digits, but no such IBAN of the country %s is known", account, account[:2])
+	}
+	return nil
+}
+
 // Normalize returns the electronic form of an account that is meant as an IBAN, and any other
 // account as it is. The error concerns only IBANs, so the result must still pass Check.
 func Normalize(account string) (string, error) {

@@ -234,7 +234,7 @@ func (c *checker) checkGeneral() {
 	for _, field := range [...][2]string{{"debtor_account", c.DebtorAccount}, {"account", c.Account}} {
 		c.addError(field[0], account.Check(field[1], c.Amount.Currency))
 		c.checkText(field[0], field[1], maxAccountLength)
-		if normalized, err := account.Normalize(field[1]); err == nil && normalized != field[1] {
+		if normalized, err := account.Normalize(field[1]); err == nil && normalized != field[1] && !receipt.IsUUID(field[1]) {
 			c.addErrorf(field[0], "value is %+.64q, expected the IBAN as %q", field[1], normalized)
 		}
 	}

@@ -35,6 +35,8 @@ func ListObjections(payout *receipt.Payout) (objections []Objection) {
 		addObjection(name[0], name[1], checkDoubleDecoding(name[1]))
 	}
 	addObjection("reference", payout.Reference, checkDoubleDecoding(payout.Reference))
+	addObjection("account", payout.Account, account.CheckCountry(payout.Account))
+	addObjection("debtor_account", payout.DebtorAccount, account.CheckCountry(payout.DebtorAccount))
 	switch payout.Scheme {
 	case scheme.SEPA:
 		addObjection("debtor_account", payout.DebtorAccount, scheme.CheckDebtorAddress(payout))

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/purlane/custody/internal/scheme"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/payoutcases"
@@ -70,5 +71,15 @@ func TestSEPAPayoutOutsideTheEEANeedsTheDebtorsAddress(t *testing.T) {
 		}
 		checkValues(t, field, nil, []string{swissIBAN}, "debtor_town=Berlin", "debtor_country=DE")
 		checkValues(t, field, nil, []string{"NO9386011117947"})
+	}
+}
+
+func TestIdentifierIsNotTakenForAnIBAN(t *testing.T) {
+	const uuid = "aa287feec5f64c8bbc5f89db592d36e7"
+	checkValues(t, "account", []string{strings.ToUpper("xe7338o073kYgtWwzN0f2wz0r8Px5zppzs")}, []string{uuid, strings.ToUpper(uuid)}, "scheme=general")
+	payout := assert.RequireValue(receipt.ParseRecord([]byte(payoutcases.Record)))
+	payout.Scheme, payout.Account, payout.BIC = scheme.General, uuid, "BANKDEFF"
+	if err := scheme.Check(&payout); err != nil {
+		t.Errorf("a UUID with an IBAN's check digits is refused: %v", err)
 	}
 }
