@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/purlane/custody/internal/config"
 )
@@ -47,6 +48,7 @@ func SwitchGateway(directory, submitterID, secretPath string) (retiredDirectory 
 	if err != nil {
 		return "", err
 	}
+	publicKeys := config.MarshalJSON(buildPublicKeys(secrets))
 	secrets.Clear()
 	retiredDirectory = filepath.Join(directory, "retired-"+previousID)
 	if err := CreateDirectory(retiredDirectory); err != nil {
@@ -59,6 +61,8 @@ func SwitchGateway(directory, submitterID, secretPath string) (retiredDirectory 
 		{paths.ScopedTokens, config.ScopedTokensFileName, fmt.Appendf(nil, "version = %d\n", config.FormatVersion)},
 		{paths.Token, TokenFileName, generateToken()},
 		{paths.Secret, GetSecretPath("", config.RoleSubmitter), secret},
+		// A stale public key file would make `custody setup check` call the new secret retired.
+		{strings.TrimSuffix(paths.Secret, ".key") + ".pub", GetPublicKeyPath("", config.RoleSubmitter), publicKeys},
 		{configPath, filepath.Base(configPath), config.MarshalTOML(file)},
 	} {
 		if err := replaceWithCopy(change.path, filepath.Join(retiredDirectory, change.retiredName), change.content); err != nil {
