@@ -209,6 +209,8 @@ const (
 	WithholdEpochProofs Behavior = "withhold-epoch-proofs"
 	// ForgeRecoveryData sends old recovery reports and altered blocks and envelopes.
 	ForgeRecoveryData Behavior = "forge-recovery-data"
+	// ForwardHeaders exempts the blocks from ForgeRecoveryData.
+	ForwardHeaders Behavior = "forward-headers"
 	// ObstructTransfers answers requests for blocks late, and floods the peers with requests of its own.
 	ObstructTransfers Behavior = "obstruct-transfers"
 	// OmitMatches tells a joiner that every request ID is unused, and InventMatches that each envelope has another one's entry.

@@ -104,7 +104,7 @@ func (p *Proxy) rewriteStoreResponse(response *wire.StoreResponse) bool {
 		frame[len(frame)/2] ^= 1
 		p.countEvent(SentAlteredEnvelope)
 	}
-	if len(response.Headers) > 0 && p.recordAction(ForgeRecoveryData) {
+	if len(response.Headers) > 0 && !p.isEnabled(ForwardHeaders) && p.recordAction(ForgeRecoveryData) {
 		synced := response.Headers[len(response.Headers)/2]
 		block, err := protocol.ParseBlock(synced.Block)
 		if err != nil {

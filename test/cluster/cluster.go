@@ -67,8 +67,8 @@ type Cluster struct {
 
 // Start starts a network. By default it has KeyCount keys, a temporary directory
 // and reserved ports. When the test ends, every running process must shut down
-// cleanly; if the test failed, the ends of their logs are printed, and
-// `go test -artifacts` keeps the whole logs.
+// cleanly; if the test failed, the ends of their logs are printed, and the
+// whole logs are kept in the temporary directory.
 func Start(t testing.TB, options devnet.Options) *Cluster {
 	t.Helper()
 	if options.Directory == "" {
@@ -92,8 +92,9 @@ func Start(t testing.TB, options devnet.Options) *Cluster {
 			for _, process := range network.ListProcesses() {
 				t.Logf("end of the log of %s:\n%s", process.Name, process.ReadLogTail())
 			}
-			logDirectory := filepath.Dir(network.Gateway.LogFile)
-			RequireNoError(t, os.CopyFS(filepath.Join(t.ArtifactDir(), rand.Text()), os.DirFS(logDirectory)))
+			keptDirectory := filepath.Join(os.TempDir(), "custody-failed-"+rand.Text())
+			RequireNoError(t, os.CopyFS(keptDirectory, os.DirFS(filepath.Dir(network.Gateway.LogFile))))
+			t.Logf("the whole logs are in %s", keptDirectory)
 		}
 	})
 	return &Cluster{network, NewEndpoint(t, network.GetManifest())}

@@ -106,6 +106,7 @@ func (r *run) returnBesideObstructedTransfers() {
 	cluster.WaitUntil(r.t, "a faulty party is asked for blocks", func() error {
 		// The load's own backlog often fits in the sockets, so that the party fetches nothing.
 		if isRepeated {
+			defer r.rankFaultyPartiesFirst(returning)()
 			r.forEachParty(returning, (*devnet.Party).Pause)
 			r.signLargeBacklog()
 		}
@@ -118,6 +119,20 @@ func (r *run) returnBesideObstructedTransfers() {
 		return r.checkEvents(byzantine.Event(byzantine.ObstructTransfers), byzantine.ReceivedStoreBytes)
 	})
 	r.setBehaviors()
+}
+
+// rankFaultyPartiesFirst delays the links between parties and their honest peers until
+// restore is called. A fetch goes to the fastest peer, so it then reaches a faulty one first.
+func (r *run) rankFaultyPartiesFirst(parties protocol.PartySet) (restore func()) {
+	setRoundTrip := func(roundTrip time.Duration) {
+		for _, id := range parties.ListMembers() {
+			for _, peer := range (r.getHonestParties() &^ parties).ListMembers() {
+				r.SetRoundTrip(id, peer, roundTrip)
+			}
+		}
+	}
+	setRoundTrip(r.profile.roundTrip + 300*time.Millisecond)
+	return func() { setRoundTrip(r.profile.roundTrip) }
 }
 
 // signLargeBacklog logs 4 MiB of incompressible messages.
@@ -246,6 +261,13 @@ func (r *run) forgeRecoveryData() {
 		// The load's own envelopes fit in one range, for which the party asks only one of its six peers.
 		if roundCount++; roundCount == 2 {
 			r.signLargeBacklog()
+		}
+		if roundCount > 1 {
+			defer r.rankFaultyPartiesFirst(wiped)()
+		}
+		// A party that has received a false header asks that peer for no envelope.
+		if r.checkEvents(byzantine.SentAlteredSync) == nil {
+			r.setBehaviors(byzantine.ForgeRecoveryData, byzantine.ForwardHeaders)
 		}
 		r.killAndRestart(wiped, os.RemoveAll)
 		return errors.Join(

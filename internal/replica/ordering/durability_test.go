@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/purlane/custody/internal/governance"
@@ -240,39 +241,43 @@ func (c *cluster) restartAfterPowerLoss(loss durabletest.Loss) {
 
 func TestAcknowledgedEnvelopeSurvivesPowerLoss(t *testing.T) {
 	t.Parallel()
-	observer, acknowledged := newOutputObserver(t, 0), make(chan struct{})
-	c := startObservedCluster(t, observer)
-	for _, id := range runningParties.Without(1).ListMembers() {
-		c.parties[id].stop()
-	}
-	cutPower := sync.OnceFunc(func() {
-		observer.disks[1].CutPower()
-		close(acknowledged)
+	synctest.Test(t, func(t *testing.T) {
+		observer, acknowledged := newOutputObserver(t, 0), make(chan struct{})
+		c := startObservedCluster(t, observer)
+		for _, id := range runningParties.Without(1).ListMembers() {
+			c.parties[id].stop()
+		}
+		cutPower := sync.OnceFunc(func() {
+			observer.disks[1].CutPower()
+			close(acknowledged)
+		})
+		observer.mutex.Lock()
+		observer.onAcknowledgement = func(protocol.PartyID) { cutPower() }
+		observer.mutex.Unlock()
+		envelope := observer.newEnvelope()
+		c.checkNoError(c.parties[1].host.Load().Submit(envelope))
+		<-acknowledged
+		c.restartAfterPowerLoss(durabletest.LoseAllWrites)
+		c.waitUntilApplied(envelope)
 	})
-	observer.mutex.Lock()
-	observer.onAcknowledgement = func(protocol.PartyID) { cutPower() }
-	observer.mutex.Unlock()
-	envelope := observer.newEnvelope()
-	c.checkNoError(c.parties[1].host.Load().Submit(envelope))
-	<-acknowledged
-	c.restartAfterPowerLoss(durabletest.LoseAllWrites)
-	c.waitUntilApplied(envelope)
 }
 
 // A repeated challenge would let a report from before a power loss answer for the time after it.
 func TestEachStartHasItsOwnChallenge(t *testing.T) {
 	t.Parallel()
-	observer := newOutputObserver(t, 0)
-	c := startObservedCluster(t, observer)
-	c.restartAfterPowerLoss(durabletest.LoseAllWrites)
-	envelope := observer.newEnvelope()
-	c.checkNoError(c.parties[1].host.Load().Submit(envelope))
-	c.waitUntilApplied(envelope)
-	observer.mutex.Lock()
-	defer observer.mutex.Unlock()
-	if count, expected := len(observer.challenges), 2*protocol.Quorum; count != expected {
-		t.Errorf("%d starts sent %d different challenges", expected, count)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		observer := newOutputObserver(t, 0)
+		c := startObservedCluster(t, observer)
+		c.restartAfterPowerLoss(durabletest.LoseAllWrites)
+		envelope := observer.newEnvelope()
+		c.checkNoError(c.parties[1].host.Load().Submit(envelope))
+		c.waitUntilApplied(envelope)
+		observer.mutex.Lock()
+		defer observer.mutex.Unlock()
+		if count, expected := len(observer.challenges), 2*protocol.Quorum; count != expected {
+			t.Errorf("%d starts sent %d different challenges", expected, count)
+		}
+	})
 }
 
 func (c *cluster) activateRules() {
@@ -316,28 +321,30 @@ func (o *outputObserver) hasPreparedVote(envelope *protocol.Envelope) bool {
 // All five parties lose the envelope, but some keep their votes for it. A notarization would halt the chain.
 func TestPreparedVoteWithoutItsEnvelopeIsNotSentAfterPowerLoss(t *testing.T) {
 	t.Parallel()
-	observer := newOutputObserver(t, 0)
-	c := startObservedCluster(t, observer)
-	c.activateRules()
-	powerLost := make(chan struct{})
-	observer.interceptSyncs("spool", func() { <-powerLost })
-	// A leader proposes an envelope before its acknowledgements only while it is new, so a delayed host needs another.
-	var envelopes []*protocol.Envelope
-	waitUntil(t, "a voter has prepared its vote", func() bool {
-		if slices.ContainsFunc(envelopes, observer.hasPreparedVote) {
-			return true
+	synctest.Test(t, func(t *testing.T) {
+		observer := newOutputObserver(t, 0)
+		c := startObservedCluster(t, observer)
+		c.activateRules()
+		powerLost := make(chan struct{})
+		observer.interceptSyncs("spool", func() { <-powerLost })
+		// A leader proposes an envelope before its acknowledgements only while it is new, so a delayed host needs another.
+		var envelopes []*protocol.Envelope
+		waitUntil(t, "a voter has prepared its vote", func() bool {
+			if slices.ContainsFunc(envelopes, observer.hasPreparedVote) {
+				return true
+			}
+			envelopes = append(envelopes, c.submitRequest(fmt.Sprint(len(envelopes))))
+			return false
+		})
+		for _, id := range runningParties.ListMembers() {
+			observer.disks[id].CutPower()
 		}
-		envelopes = append(envelopes, c.submitRequest(fmt.Sprint(len(envelopes))))
-		return false
+		close(powerLost)
+		c.restartAfterPowerLoss(durabletest.LoseAllWrites)
+		last := observer.newEnvelope()
+		c.checkNoError(c.parties[1].host.Load().Submit(last))
+		c.waitUntilApplied(last)
 	})
-	for _, id := range runningParties.ListMembers() {
-		observer.disks[id].CutPower()
-	}
-	close(powerLost)
-	c.restartAfterPowerLoss(durabletest.LoseAllWrites)
-	last := observer.newEnvelope()
-	c.checkNoError(c.parties[1].host.Load().Submit(last))
-	c.waitUntilApplied(last)
 }
 
 // In each round one party loses power during a random sync, and all others follow. With seed 2 the fsyncs of the
@@ -348,7 +355,7 @@ func TestPowerLossUnderLoadKeepsVotesEnvelopesAndCosignedEntries(t *testing.T) {
 	for seed, slowName := range []string{2: "votes.log", 3: "spool", 4: "votes.log"} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			checkPowerLossUnderLoad(t, uint64(seed), slowName)
+			synctest.Test(t, func(t *testing.T) { checkPowerLossUnderLoad(t, uint64(seed), slowName) })
 		})
 	}
 }
