@@ -256,6 +256,9 @@ func (a *acceptance) inspectLine(line *receiptfile.Line) inspection {
 	result.payout.record = line.Receipt.BuildRecord()
 	result.familyReason, result.err = a.checkLineFamily(result.payout, line.Receipt.Replaced)
 	result.Reason = a.rules.checkPayout(result.payout, &line.Receipt, a.ledger.getTime())
+	if result.Reason == nil && result.err == nil && result.payout.Replaces != "" {
+		result.Reason, result.err = a.checkSubmitter(result.payout, line.Receipt.Replaced)
+	}
 	if result.Reason == nil && result.familyReason == nil {
 		result.soleTime, result.prefixChecks = getSoleTime(result.payout, &line.Receipt), a.startPrefixChecks(&line.Receipt)
 	}

@@ -90,6 +90,7 @@ func TestSuccessorVerifiesItsImport(t *testing.T) {
 		{"have other payouts", func(c *Config) { c.Paid = nil }},
 		{"had other refusals", func(c *Config) { c.Refused = nil }},
 		{"had other refusals", func(c *Config) { c.Refused, c.HasNoRefusals, c.HasChangedKeys = nil, true, true }},
+		{"only for the successor", func(c *Config) { c.Booked, c.LastBatch, c.HistoryHash = nil, 0, "" }},
 		{"is not a receipt", func(c *Config) { c.Refused = strings.NewReader("refused") }},
 		{"had another key list", func(c *Config) { c.Keys = parseKeys("key-{0..9}") }},
 		{"hash of another batch", func(c *Config) { c.HistoryHash = lost.getHistoryHash(2) }},

@@ -186,6 +186,8 @@ func (c *Config) checkStatements() error {
 		return errors.New("a ledger needs either the request IDs that the bank has already paid, or the statement that there are none")
 	case c.LastBatch < 0 || c.LastBatch > math.MaxInt32 || (c.Booked == nil) != (c.LastBatch == 0):
 		return fmt.Errorf("the last booked batch is %d; the successor of a lost ledger needs both its number, from 1 to %d, and the booked lines", c.LastBatch, math.MaxInt32)
+	case c.LastBatch == 0 && c.Refused != nil:
+		return errors.New("--refused is only for the successor of a lost ledger; a first ledger records refusals with `custody bank refuse`")
 	case c.Refused != nil && c.HasNoRefusals:
 		return errors.New("--refused and --no-refusals contradict each other")
 	case c.LastBatch > 0 && c.HasNoHistoryHash && c.Refused == nil && !c.HasNoRefusals:

@@ -10,6 +10,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
@@ -27,6 +28,7 @@ type publicLog interface {
 	FindRequest(ctx context.Context, requestID string, size uint64) (*logclient.ChainEntry, error)
 	FetchSignedHeads(ctx context.Context, size uint64, keyIDs []string) []logclient.Answer[[]uint64]
 	FetchNamespace(ctx context.Context, prefix string) (*logclient.Namespace, error)
+	FetchGovernanceState(ctx context.Context, checkpoint receipt.Checkpoint, proposalDigest protocol.Digest) (*governance.State, error)
 	WalkChain(ctx context.Context, chain logclient.ChainRange, visit func([]logclient.ChainEntry) error) error
 	Close()
 	hasEarlyRequests(ctx context.Context, checkpoint receipt.Checkpoint) (bool, error)
@@ -81,6 +83,8 @@ type logView struct {
 	// prefixChecks is indexed by the text of a checkpoint, without its signatures.
 	prefixChecks *lru.Cache[string, *prefixCheck]
 	openChecks   errgroup.Group
+	// loadGovernance calls fetchGovernance once.
+	loadGovernance func() (*governance.State, error)
 }
 
 // openView returns a view on which the caller must call closeLog.
@@ -96,6 +100,7 @@ func (l *Ledger) openView(ctx context.Context, state *logclient.CurrentState, op
 		return nil, err
 	}
 	view.ctx, view.cancel = context.WithCancelCause(ctx)
+	view.loadGovernance = sync.OnceValues(view.fetchGovernance)
 	view.openChecks.SetLimit(maxOpenPrefixChecks)
 	return view, nil
 }

@@ -80,6 +80,16 @@ func (l *Ledger) findReturnedPayouts(firstOrdinal int) (map[int]stopReasons, err
 	return returned, nil
 }
 
+// ListBatchesWithReturns returns the numbers of the batches that have a returned payout, and that no run has
+// stated to be booked. The payment system must not book what an earlier call has listed or exported for them.
+func (l *Ledger) ListBatchesWithReturns() (numbers []int, err error) {
+	returned, err := l.findReturnedPayouts(l.lastBooked - l.batches[0].Number + 1)
+	for _, ordinal := range slices.Sorted(maps.Keys(returned)) {
+		numbers = append(numbers, l.batches[ordinal].Number)
+	}
+	return numbers, err
+}
+
 func (j *journal) hasUncheckedVoids(ordinal int) bool {
 	return j.batches[ordinal].Count > 0 && !slices.Equal(j.batches[ordinal].checkedVoids, j.voids)
 }

@@ -44,6 +44,13 @@ func TestStoppedPayoutOfUnbookedBatchIsOmitted(t *testing.T) {
 				b.voidPayouts("stolen", parseLogTime(receipts[1]))
 			} else {
 				assert.RequireValue(b.recordReturn("stopped"))
+				assert.RequireNoError(t, b.useLedger(func(ledger *Ledger) error {
+					numbers, err := ledger.ListBatchesWithReturns()
+					if !slices.Equal(numbers, []int{1}) {
+						t.Errorf("the batches with returns are %v, expected 1", numbers)
+					}
+					return err
+				}))
 			}
 			b.checkBatchIsWithheld(`in batch 1, "stopped" is `+reason+";", b.signReplacement("early", receipts[1], setScheme))
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -52,7 +53,14 @@ func (c *bankReturnCommand) Run(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	return printReturns(ledger, c.RequestIDs, newCount)
+	if err := printReturns(ledger, c.RequestIDs, newCount); err != nil {
+		return err
+	}
+	numbers, err := ledger.ListBatchesWithReturns()
+	for _, number := range numbers {
+		fmt.Fprintf(os.Stderr, "Batch %d has a returned payout. If it is not booked yet, discard its listed file and its exports, and repeat `custody bank accept`.\n", number)
+	}
+	return err
 }
 
 func printReturns(ledger *bank.Ledger, requestIDs []string, newCount int) error {

@@ -8,6 +8,6 @@ Status: fixed. Rank 1.
 
 **Cause.** The parties compared the prefix only with `request_id`, and the first payout only by its key.
 
-**Fix.** From block version 6, a submitter with a prefix replaces only IDs with that prefix, its own payouts and those of its predecessors. The state records the predecessor when a proposal revokes one submitter and adds another, which adds a byte and an ID for each submitter to a snapshot. An earlier replacement recorded none, so a revoked submitter with the same prefix counts too. A retry of a logged replacement keeps its receipt.
+**Fix.** From block version 6, a submitter with a prefix replaces only IDs with that prefix, its own payouts and those of its predecessors. The state records the predecessor when a proposal revokes one submitter and adds another, which adds a byte and an ID for each submitter to a snapshot. An earlier replacement recorded none, so a revoked submitter with the same prefix counts too. A retry of a logged replacement keeps its receipt. A bank's ledger applies the same rule under any version, with the submitters' present prefixes. That costs a run with another submitter's replacement one request to each party.
 
-**Test.** `TestPrefixRestrictsReplacements`.
+**Test.** `TestPrefixRestrictsReplacements`, and `TestReplacementOutsideItsSubmittersPrefixIsRejected` in bank.
