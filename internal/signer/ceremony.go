@@ -39,6 +39,10 @@ type ceremonyFollower struct {
 	hasCaughtUp bool
 	// hasReachedEnd is true once the follower has reached the end of any feed.
 	hasReachedEnd bool
+	// isRewindDue means that the last connection reached the end of its feed, and yielded no further payout key.
+	// Rewinding after any other connection would never let a signer finish a feed that outlasts one.
+	isRewindDue bool
+	keyCount    int
 	// rulesVersion is the highest block version that the replica has stated.
 	rulesVersion uint8
 }
@@ -54,9 +58,11 @@ func (f *ceremonyFollower) beginEpoch() {
 
 func (f *ceremonyFollower) followFeed(conn *transport.Conn) error {
 	conn.Send(&wire.SignerHello{Purpose: wire.SignerHello_PURPOSE_CEREMONY, SupportedRulesVersion: protocol.MaxBlockVersion})
-	if !f.participant.HasAllKeys() && !f.participant.IsMemberOf(f.membership) {
+	if f.isRewindDue && !f.participant.HasAllKeys() && !f.participant.IsMemberOf(f.membership) {
 		f.rewindFeed()
 	}
+	f.isRewindDue = false
+	initialKeyCount := f.keyCount
 	feeds := receiveFeeds(conn)
 	requestFeed := func(wait bool) {
 		conn.Send(&wire.CeremonyUpdate{Body: &wire.CeremonyUpdate_Request{
@@ -83,6 +89,7 @@ func (f *ceremonyFollower) followFeed(conn *transport.Conn) error {
 			}
 			f.reportRules(protocol.DecodeRulesVersion(feed.RulesVersion))
 			isCaughtUp = feed.CaughtUp
+			f.isRewindDue = (f.isRewindDue || isCaughtUp) && f.keyCount == initialKeyCount
 			requestFeed(isCaughtUp)
 		}
 		// A participant that replays history would answer finished ceremonies.
@@ -169,6 +176,7 @@ func (f *ceremonyFollower) observeFeed(feed *wire.CeremonyFeed) error {
 		if err != nil {
 			return err
 		}
+		f.keyCount = keyCount
 		f.metrics.keys.Set(float64(keyCount))
 		f.logger.Info("stored key shares", "index", index, "payout_key_count", keyCount)
 	}

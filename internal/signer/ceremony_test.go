@@ -1,6 +1,7 @@
 package signer_test
 
 import (
+	"sync"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -9,7 +10,10 @@ import (
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/internal/replica/relay/relaytest"
+	"github.com/purlane/custody/internal/signer"
+	"github.com/purlane/custody/test/assert"
 )
 
 func TestSignersGenerateKeysThroughRelays(t *testing.T) {
@@ -93,5 +97,41 @@ func TestSignerRejectsUnprovenFeed(t *testing.T) {
 				t.Errorf("signer answered %v, expected it to disconnect", &update)
 			}
 		})
+	}
+}
+
+func TestSuccessorRereadsTheFeedOnlyAfterItsEnd(t *testing.T) {
+	log, conns := relaytest.NewLog(t, 0), make(chan *transport.Conn)
+	endpoint := relaytest.ServeConnections(t, log.Secrets(1).ReplicaKey, func(conn *transport.Conn) {
+		var hello wire.SignerHello
+		if conn.Receive(&hello) == nil && hello.Purpose == wire.SignerHello_PURPOSE_CEREMONY {
+			select {
+			case conns <- conn:
+			case <-conn.Context().Done():
+			}
+		}
+		<-conn.Context().Done()
+	})
+	successor := assert.RequireValue(signer.New(signer.Config{
+		Membership: log.Genesis, Party: 1, SignerKey: protocoltest.DeriveKey("successor"), EncryptionKey: log.Secrets(2).EncryptionKey,
+		ReplicaAddress: endpoint.Address, Logger: relaytest.Logger,
+	}))
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { _ = successor.Run(t.Context()) })
+	firstPart := buildFeed(t, log)
+	firstPart.CaughtUp = false
+	for index, connection := range []struct {
+		expectedIndex uint64
+		feed          *wire.CeremonyFeed
+	}{{0, firstPart}, {1, &wire.CeremonyFeed{CaughtUp: true}}, {0, firstPart}} {
+		conn := <-conns
+		var update wire.CeremonyUpdate
+		if err := conn.Receive(&update); err != nil || update.GetRequest().GetFromIndex() != connection.expectedIndex {
+			t.Fatalf("connection %d starts with %v and the error %v, expected a request from index %d", index, &update, err, connection.expectedIndex)
+		}
+		conn.Send(connection.feed)
+		assert.RequireNoError(t, conn.Receive(&update))
+		conn.Close()
 	}
 }
