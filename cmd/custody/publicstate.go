@@ -74,12 +74,21 @@ func addPayoutChecks(ctx context.Context, options *payoutfile.ReadOptions, polic
 	}
 	var derivedIDs []string
 	options.FindAbsentKeys = func() ([]string, error) { return state.log.FindAbsentKeys(ctx, state.checkpoint.Size, derivedIDs) }
-	options.CheckPayout, err = state.NewPayoutCheck(submitterID, func(keyID string) { derivedIDs = append(derivedIDs, strings.Clone(keyID)) }, checkApproval)
+	checkPayout, err := state.NewPayoutCheck(submitterID, func(keyID string) { derivedIDs = append(derivedIDs, strings.Clone(keyID)) }, checkApproval)
+	options.CheckPayout = func(payout *receipt.Payout) error {
+		err := checkPayout(payout)
+		if err != nil && strings.Contains(err.Error(), "max-daily-total") {
+			return fmt.Errorf("%w (the total counts only this file's rows, so less may remain)", err)
+		}
+		return err
+	}
 	return err
 }
 
 // refuseUnapproved is the checkApproval of a file that comes without approvals.
-func refuseUnapproved(_ *receipt.Payout, reason error) error { return reason }
+func refuseUnapproved(_ *receipt.Payout, reason error) error {
+	return fmt.Errorf("%w; do not export the row again, but run the command with --request-approval REQUEST in place of --dry-run", reason)
+}
 
 type listGovernanceCommand struct {
 	Policy string `required:"" help:"The cluster's trust policy, policy.txt." placeholder:"FILE"`
