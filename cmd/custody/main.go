@@ -158,6 +158,8 @@ func runCommand(arguments []string) int {
 	var options commandLine
 	if len(arguments) == 0 {
 		arguments = []string{"--help"}
+	} else if arguments[0] == "help" {
+		arguments = append(slices.Clone(arguments[1:]), "--help")
 	}
 	parser := newParser(&options, ignoreOtherCommands(arguments[0]))
 	parser.Exit = func(exitCode int) {

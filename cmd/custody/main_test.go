@@ -141,7 +141,7 @@ func TestCrashHasNoExitCode(t *testing.T) {
 func TestRequestIDThatPrintsTextIsNoSuccess(t *testing.T) {
 	for line, expectedCode := range map[string]int{
 		"cancel --key k -h": 1, "--log-level warn cancel --key k --version": 1, "bank return --state s --help": 1,
-		"cancel --help": 0, "bank return -h": 0, "sign --dry-run --help": 0, "--version": 0,
+		"cancel --help": 0, "bank return -h": 0, "sign --dry-run --help": 0, "--version": 0, "help": 0, "help bank accept": 0,
 	} {
 		if exitCode, output := runWithPipe(t, t.TempDir(), nil, 0, line); exitCode != expectedCode {
 			t.Errorf("%s: exit code is %d with %.100q, expected %d", line, exitCode, output, expectedCode)

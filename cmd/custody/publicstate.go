@@ -77,8 +77,8 @@ func addPayoutChecks(ctx context.Context, options *payoutfile.ReadOptions, polic
 	checkPayout, err := state.NewPayoutCheck(submitterID, func(keyID string) { derivedIDs = append(derivedIDs, strings.Clone(keyID)) }, checkApproval)
 	options.CheckPayout = func(payout *receipt.Payout) error {
 		err := checkPayout(payout)
-		if err != nil && strings.Contains(err.Error(), "max-daily-total") {
-			return fmt.Errorf("%w (the total counts only this file's rows, so less may remain)", err)
+		if errors.Is(err, governance.ErrLimitExceeded) {
+			return fmt.Errorf("%w (a daily total counts only this file's rows here, so less may remain)", err)
 		}
 		return err
 	}
