@@ -44,3 +44,7 @@ The parties' alert for an incomplete store keeps firing after an acknowledgement
 
 `TestCompletenessMatchesModelOfCopies` runs seeded sequences of deletions, freed space, moves, damage, lost catalogs, restored backups and changed settings. After each step of the archiver it compares `complete` with the files that
 exist. At the end it gives the store complete peers, and requires that it becomes complete and has every copy.
+
+The test failed for each of four faults that were put into the code: trusting an object without a stamp, ignoring blocks that the catalog lacks, exempting an unconfigured archive, and not recording what `store check` finds.
+
+A first version read an S3 object's expiry date with `HEAD`. A server without that method then made every object look damaged, so the date now comes from a ranged read.

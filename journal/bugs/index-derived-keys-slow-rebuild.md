@@ -8,6 +8,6 @@ Status: fixed. Rank 2.
 
 **Cause.** Each chunk with a key's activation stays on the disk, and the party fetched each such chunk by itself, with two requests. A peer likewise served only one of them in a response.
 
-**Fix.** The party fetches the whole span from the first to the last kept chunk of an ID list with one ranged read. That can read up to 256 chunks for two kept ones. A peer serves consecutive kept chunks together.
+**Fix.** The party fetches the whole span from the first to the last kept chunk of an ID list with one ranged read. That can read up to 256 chunks for two kept ones. A peer serves consecutive kept chunks together. The same party was then complete after 18 s (one run).
 
 **Test.** `TestKeptChunksAreFetchedAndServedTogether`.

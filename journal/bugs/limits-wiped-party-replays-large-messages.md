@@ -10,6 +10,8 @@ Status: fixed. Rank 2.
 
 **Fix.** The replica estimates the bytes up to the snapshot from the proven headers, and from the compression of the envelopes that it has fetched. It takes the snapshot if that saves 96 MiB. The rule for ordinary payouts is unchanged, because a party that was briefly away would otherwise become a joiner: it replays up to 330 MB of them.
 
-The blocks after the newest snapshot are still replayed. Under block version 5, whose schedule of snapshots is frozen, those can hold 32,767 messages of any size.
+The blocks after the newest snapshot are still replayed. Under block version 5, whose schedule of snapshots is frozen, those can hold 32,767 messages of any size. From version 6, each 2 KiB count as a request, which bounds them to about 64 MiB.
+
+The party of the first case now counted after 3.5 s (one run).
 
 **Test.** `TestSnapshotIsTakenOnlyIfItIsFaster`.
