@@ -179,19 +179,29 @@ const optionalInstructionMembers = ["bank_code", "bic", "category_purpose", "cha
   ...addressParts.flatMap((part) => [`beneficiary_${part}`, `debtor_${part}`])];
 
 // The table is part of the message format, and does not follow changes of ISO 4217.
-function getDecimals(currency) {
+export function getDecimals(currency) {
   if (/BIF|CLP|DJF|GNF|ISK|JPY|KMF|KRW|PYG|RWF|UGX|UYI|VND|VUV|XAF|XOF|XPF/.test(currency)) return 0;
   if (/BHD|IQD|JOD|KWD|LYD|OMR|TND/.test(currency)) return 3;
   return /CLF|UYW/.test(currency) ? 4 : 2;
 }
 
-function checkAccount(account) {
-  if (/^([\da-f]{32}|[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12})$/i.test(account)) return; // A UUID is no IBAN.
+// Returns the electronic form of an account that has the form of an IBAN, or null. A UUID is no IBAN.
+export function normalizeIBAN(account) {
+  if (/^([\da-f]{32}|[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12})$/i.test(account)) return null;
   const iban = account.replace(/[ .-]/g, "");
-  if (!/^[A-Z]{2}\d{2}[A-Z\d]{11,30}$/i.test(iban)) return;
-  check(account === iban.toUpperCase(), "payout has an IBAN with separators or lower case");
+  return /^[A-Z]{2}\d{2}[A-Z\d]{11,30}$/i.test(iban) ? iban.toUpperCase() : null;
+}
+
+export function hasValidCheckDigits(iban) {
   const number = BigInt(Array.from(iban.slice(4) + iban.slice(0, 4), (character) => parseInt(character, 36)).join(""));
-  check(number % 97n === 1n && !/^..(00|01|99)/.test(iban), "payout has an IBAN with wrong check digits");
+  return number % 97n === 1n && !/^..(00|01|99)/.test(iban);
+}
+
+function checkAccount(account) {
+  const iban = normalizeIBAN(account);
+  if (iban === null) return;
+  check(account === iban, "payout has an IBAN with separators or lower case");
+  check(hasValidCheckDigits(iban), "payout has an IBAN with wrong check digits");
 }
 
 // Returns the members of a canonical JSON object of strings.
@@ -236,6 +246,9 @@ async function openInstruction(payout, fields) {
   const members = Object.entries({ ...payout, ...parseMembers(instruction, "instruction", instructionMembers, optionalInstructionMembers) });
   return Object.fromEntries(members.filter(([name]) => name !== "blinding_id" && name !== "instruction_hash").sort(([left], [right]) => (left < right ? -1 : 1)));
 }
+
+// Returns the record of a receipt with an instruction. It verifies neither the signature nor the proof.
+export const readRecord = (fields) => openInstruction(parsePayout(decodeBase64(fields.message)), fields);
 
 // Is true for a version 4 payout whose receipt has only the hash of its instruction, as that of a lookup has.
 export const lacksInstruction = (payout) => "instruction_hash" in payout;

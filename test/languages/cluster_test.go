@@ -48,6 +48,7 @@ func TestClientsOnRealCluster(t *testing.T) {
 		running := cluster.Start(t, devnet.Options{KeyCount: 2, DerivedKeyCount: new(1)})
 		t.Run("faulty proxy", func(t *testing.T) { checkPayoutsThroughFaultyProxy(t, client, running) })
 		t.Run("each method", func(t *testing.T) { checkEachMethod(t, client, running) })
+		t.Run("normalization", func(t *testing.T) { checkNormalizationOfGateway(t, client, running) })
 		t.Run("approvals", func(t *testing.T) { checkApprovals(t, client, running) })
 	})
 }

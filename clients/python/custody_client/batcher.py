@@ -34,7 +34,7 @@ class BatcherOptions:
 class PendingRequest(Generic[Result]):
     text: str
     # Raises an exception unless the answer is valid, and is that of this request.
-    check_answer: Callable[[Result], None]
+    check_answer: Callable[[Result], object]
     deadline: float
     backoff: float = MIN_BACKOFF
     # Is true after an attempt whose outcome is unknown.
@@ -65,7 +65,7 @@ class Batcher(Generic[Result]):
         self._worker_count = 0
         self._idle_worker_count = 0
 
-    def submit_request(self, text: str, check_answer: Callable[[Result], None]) -> Future[Result]:
+    def submit_request(self, text: str, check_answer: Callable[[Result], object]) -> Future[Result]:
         now = time.monotonic()
         request = PendingRequest(text, check_answer, now + self._options.retry_timeout)
         request.future.set_running_or_notify_cancel()  # Cancelling a future would not withdraw its request.

@@ -9,11 +9,13 @@ from typing import cast
 from urllib.parse import quote
 
 from .batcher import Batcher, BatcherOptions, Result
-from .encoding import encode_base64
+from .comparison import compare_payout
+from .encoding import decode_base64, encode_base64
 from .errors import CustodyError, check_condition
 from .models import CancelResult, Key, Payout, Receipt
+from .payout import open_instruction, parse_payout
 from .transport import Transport, parse_problem
-from .verifier import Verifier
+from .verifier import Verified, Verifier
 
 MAX_BATCH_SIZE = 1000
 
@@ -25,8 +27,8 @@ class CustodyClient:
     A future fails with a CustodyError. After the code "unavailable", repeat the same call.
 
     url is the gateway, or several gateways of one submitter. token is the content of the gateway's token file.
-    Without a verifier, the client trusts the gateway's verification. No attempt starts more than retry_timeout
-    seconds after the call. The maximums apply to each method, and a request beyond max_pending_requests gets "overloaded".
+    Without a verifier, the client compares each answer with its request, but checks no signature. No attempt starts more than
+    retry_timeout seconds after the call. The maximums apply to each method, and a request beyond max_pending_requests gets "overloaded".
     Lookups and cancellations take one call each, so max_concurrent_single_calls replaces max_concurrent_calls for them.
     approvals has the parsed contents of up to 16 approval files. Each signing call carries them all, so use one
     client for each approved batch.
@@ -71,8 +73,17 @@ class CustodyClient:
 
     def sign_payout(self, payout: Payout) -> Future[Receipt]:
         """Signs a private payout. The same fields give a receipt for the same log entry, so repeating the call pays nothing twice."""
-        expected = {"request_id": payout.get("request_id"), "key_id": payout.get("key_id")}
-        return self._payouts.submit_request(json.dumps(payout), lambda receipt: self._check_answer(receipt, expected, "instruction"))
+        requested = dict(payout)  # The caller may change payout before the answer arrives.
+
+        def check_receipt(receipt: Receipt) -> None:
+            verified = self._check_answer(receipt, {"request_id": requested.get("request_id"), "key_id": requested.get("key_id")}, "instruction")
+            record = verified.payout if verified else None
+            if record is None:
+                message = parse_payout(decode_base64(receipt["message"]))
+                record = open_instruction(message, decode_base64(receipt["instruction"]), decode_base64(receipt["instruction_salt"]))
+            compare_payout(requested, record)
+
+        return self._payouts.submit_request(json.dumps(requested), check_receipt)
 
     def sign_message(self, request_id: str, key_id: str, message: bytes) -> Future[Receipt]:
         """Signs bytes, which every party can read."""
@@ -105,7 +116,6 @@ class CustodyClient:
 
         return self._keys.submit_request(json.dumps(key_id), check_key)
 
-    def _check_answer(self, answer: Mapping[str, object], expected: Mapping[str, object], required_name: str) -> None:
+    def _check_answer(self, answer: Mapping[str, object], expected: Mapping[str, object], required_name: str) -> Verified | None:
         check_condition(required_name in answer and all(answer.get(name) == value for name, value in expected.items()), "it is that of another request")
-        if self._verifier:
-            self._verifier.verify_receipt(answer)
+        return self._verifier.verify_receipt(answer) if self._verifier else None

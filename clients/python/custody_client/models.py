@@ -6,6 +6,8 @@ from typing import Literal, NotRequired, TypedDict
 class OptionalPayoutFields(TypedDict, total=False):
     """An empty field, or None, is absent."""
 
+    # Lists values that the gateway takes for mistakes, but that are correct. It is not signed.
+    accept_values: list[str] | None
     reference: str | None
     pay_by: str | None
     replaces: str | None

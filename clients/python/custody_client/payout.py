@@ -16,7 +16,7 @@ PAYOUT_MEMBERS = {"amount", "beneficiary", "currency", "key_id", "reference", "r
 PRIVATE_MEMBERS = {"amount", "blinding_id", "currency", "executing_bank", "instruction_hash", "key_id", "request_id", "type"}
 OPTIONAL_PRIVATE_MEMBERS = {"pay_by", "replaces"}
 INSTRUCTION_MEMBERS = {"account", "beneficiary", "debtor_account", "debtor_name", "reference", "scheme"}
-OPTIONAL_INSTRUCTION_MEMBERS = set(OptionalPayoutFields.__annotations__) - OPTIONAL_PRIVATE_MEMBERS
+OPTIONAL_INSTRUCTION_MEMBERS = set(OptionalPayoutFields.__annotations__) - OPTIONAL_PRIVATE_MEMBERS - {"accept_values"}
 
 # The table is part of the message format, and does not follow changes of ISO 4217.
 DECIMALS_BY_CURRENCY = {
@@ -57,13 +57,21 @@ def _parse_members(data: bytes, subject: str, required_names: set[str], optional
     return members
 
 
-def _check_account(account: str) -> None:
+def normalize_iban(account: str) -> str | None:
+    """Returns the electronic form of an account that has the form of an IBAN. A UUID is no IBAN."""
     iban = re.sub("[ .-]", "", account)
-    if UUID_SYNTAX.fullmatch(account) or not IBAN_SYNTAX.fullmatch(iban):
-        return
-    check_condition(account == iban.upper(), "payout has an IBAN with separators or lower case")
+    return iban.upper() if IBAN_SYNTAX.fullmatch(iban) and not UUID_SYNTAX.fullmatch(account) else None
+
+
+def has_valid_check_digits(iban: str) -> bool:
     number = int("".join(str(int(character, 36)) for character in iban[4:] + iban[:4]))
-    check_condition(number % 97 == 1 and iban[2:4] not in ("00", "01", "99"), "payout has an IBAN with wrong check digits")
+    return number % 97 == 1 and iban[2:4] not in ("00", "01", "99")
+
+
+def _check_account(account: str) -> None:
+    if iban := normalize_iban(account):
+        check_condition(account == iban, "payout has an IBAN with separators or lower case")
+        check_condition(has_valid_check_digits(iban), "payout has an IBAN with wrong check digits")
 
 
 def _check_date(text: str) -> None:

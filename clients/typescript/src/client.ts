@@ -1,5 +1,6 @@
-import { encodeBase64 } from "../../../examples/receipt-verifier.mjs";
+import { encodeBase64, readRecord } from "../../../examples/receipt-verifier.mjs";
 import { Batcher, type BatcherOptions } from "./batcher.js";
+import { comparePayout } from "./comparison.js";
 import { CustodyError } from "./errors.js";
 import { parseProblem, type Problem, Transport } from "./transport.js";
 import type { Approval, Cancellation, CancelResult, Key, Payout, Receipt } from "./types.js";
@@ -10,7 +11,7 @@ export interface ClientOptions {
   url: string | readonly string[];
   /** The content of the gateway's token file. */
   token: string;
-  /** Verifies each answer. Without it, the client trusts the gateway's verification. */
+  /** Verifies each answer. Without it, the client compares each answer with its request, but checks no signature. */
   verifier?: Verifier;
   /** The parsed contents of up to 16 approval files. Each signing call carries them all, so use one client for each approved batch. */
   approvals?: readonly Approval[];
@@ -73,9 +74,13 @@ export class CustodyClient {
 
   /** Signs a private payout. The same fields give a receipt for the same log entry, so repeating the call pays nothing twice. */
   async signPayout(payout: Payout): Promise<Receipt> {
-    const { request_id: requestID, key_id: keyID } = payout;
-    const receipt = await this.payouts.submitRequest(JSON.stringify(payout));
-    await this.checkReceipt(receipt, requestID, receipt.key_id === keyID && receipt.instruction !== undefined);
+    const text = JSON.stringify(payout);
+    const receipt = await this.payouts.submitRequest(text);
+    // The caller may have changed payout meanwhile.
+    const requested = JSON.parse(text) as Record<string, unknown>;
+    await checkAnswer(receipt.request_id === requested.request_id && receipt.key_id === requested.key_id && receipt.instruction !== undefined, async () => {
+      comparePayout(requested, (await this.verifier?.verifyReceipt(receipt))?.payout ?? await readRecord(receipt) as Record<string, string>);
+    });
     return receipt;
   }
 

@@ -20,6 +20,8 @@ export interface Payout extends Partial<Record<OptionalField, string | null>> {
   debtor_account: string;
   beneficiary: string;
   account: string;
+  /** Lists values that the gateway takes for mistakes, but that are correct. It is not signed. */
+  accept_values?: readonly string[] | null;
 }
 
 /** Binary fields are base64. JSON.stringify of a receipt is a line for `custody bank accept`. */
