@@ -114,9 +114,12 @@ func (t *approverTable) loadTokens() (useTokens []func(), err error) {
 
 // inquiry is the state of one payout that its rule's services can approve.
 type inquiry struct {
+	// position is the payout's index in its round.
 	position int
 	rule     *approverRule
 	payout   approver.Payout
+	// isUrgent means that the services are asked before the payout is first sent.
+	isUrgent bool
 	// answers is nil until the services are asked. They have until deadline.
 	answers   chan service.Answer
 	deadline  time.Time
@@ -125,22 +128,23 @@ type inquiry struct {
 }
 
 // newInquiry returns nil for a request that no service could approve. private is nil for a request without an instruction.
-func (t *approverTable) newInquiry(position int, request *client.Request, private *privatePayout) (q *inquiry, isUrgent bool) {
+func (t *approverTable) newInquiry(request *client.Request, private *privatePayout) *inquiry {
 	index := slices.IndexFunc(t.rules, func(rule *approverRule) bool { return rule.keys.ContainsKey(request.KeyID) })
 	if index < 0 || private == nil && receipt.IsPrivate(request.Message) {
-		return nil, false
+		return nil
 	}
 	amount, isPayout, _ := receipt.CheckMessage(request.Message, []byte(request.RequestID), []byte(request.KeyID))
 	if !isPayout || len(request.Message) > client.MaxMessageSize {
-		return nil, false
+		return nil
 	}
-	q = &inquiry{position: position, rule: t.rules[index], payout: approver.Payout{Message: request.Message}}
+	q := &inquiry{rule: t.rules[index], payout: approver.Payout{Message: request.Message}}
 	if private != nil {
 		q.payout.Instruction, q.payout.InstructionSalt = private.instruction, private.salt
 	}
 	bound, hasBound := q.rule.askAbove[amount.Currency]
 	// The caller's own approvals are likely to suffice.
-	return q, hasBound && amount.MinorUnits > bound && !slices.ContainsFunc(request.Approvals, q.isCoveredBy)
+	q.isUrgent = hasBound && amount.MinorUnits > bound && !slices.ContainsFunc(request.Approvals, q.isCoveredBy)
+	return q
 }
 
 func (q *inquiry) isCoveredBy(candidate *client.Approval) bool {
@@ -219,23 +223,71 @@ func (t *approverTable) signBatch(ctx context.Context, signer Signer, requests [
 	if t == nil {
 		return signer.SignBatch(ctx, requests)
 	}
-	var inquiries, urgent []*inquiry
+	inquiries := make([]*inquiry, len(requests))
 	for position := range requests {
 		var own *privatePayout
 		if private != nil {
 			own = private[position]
 		}
-		if q, isUrgent := t.newInquiry(position, &requests[position], own); isUrgent {
-			inquiries, urgent = append(inquiries, q), append(urgent, q)
-		} else if q != nil {
-			inquiries = append(inquiries, q)
-		}
+		inquiries[position] = t.newInquiry(&requests[position], own)
 	}
-	if len(inquiries) == 0 {
+	if !slices.ContainsFunc(inquiries, func(q *inquiry) bool { return q != nil }) {
 		return signer.SignBatch(ctx, requests)
 	}
 	ctx, cancel := context.WithTimeout(ctx, client.CallTimeout)
 	defer cancel()
+	results := make([]client.Result, len(requests))
+	for isFirst := true; slices.Contains(results, client.Result{}); isFirst = false {
+		positions := selectRound(requests, inquiries, results)
+		if len(positions) == 0 {
+			break
+		}
+		round, roundInquiries := make([]client.Request, len(positions)), []*inquiry(nil)
+		for i, position := range positions {
+			round[i] = requests[position]
+			if q := inquiries[position]; q != nil {
+				q.position, roundInquiries = i, append(roundInquiries, q)
+			}
+		}
+		answers, err := t.signRound(ctx, signer, round, roundInquiries)
+		if err != nil && isFirst {
+			return nil, err
+		}
+		for i, position := range positions {
+			if err != nil {
+				results[position] = newRetryResult("the attempt after an earlier request with the same request_id", err)
+			} else {
+				results[position] = answers[i]
+			}
+		}
+	}
+	return results, nil
+}
+
+// selectRound returns the positions without a result that can be sent now. A request with an inquiry may be sent again
+// with an approval, so a later one with its ID waits for its result. If that is retryable, selectRound fails the later one.
+func selectRound(requests []client.Request, inquiries []*inquiry, results []client.Result) (positions []int) {
+	order := requestOrder{}
+	for position := range requests {
+		requestID := requests[position].RequestID
+		switch state := order.getState(requestID); {
+		case results[position] != client.Result{}:
+			order.recordResult(requestID, results[position])
+		case state == idUndecided:
+			results[position].Err = errEarlierUndecided
+		case state != idAwaited:
+			positions = append(positions, position)
+			if inquiries[position] != nil && position < len(requests)-1 {
+				order.raiseState(requestID, idAwaited)
+			}
+		}
+	}
+	return positions
+}
+
+// signRound sends requests, and again those of inquiries that need a further approval.
+func (t *approverTable) signRound(ctx context.Context, signer Signer, requests []client.Request, inquiries []*inquiry) ([]client.Result, error) {
+	urgent := slices.DeleteFunc(slices.Clone(inquiries), func(q *inquiry) bool { return !q.isUrgent })
 	results, err := signer.SignBatch(ctx, t.approveInAdvance(ctx, requests, urgent))
 	if err != nil {
 		return nil, err
@@ -289,6 +341,8 @@ func (t *approverTable) signAgain(ctx context.Context, signer Signer, requests [
 		for i, position := range positions {
 			if err != nil {
 				results[position] = newRetryResult("the attempt with an approval", err)
+			} else if problem := answers[i].Err; problem != nil && problem.Code == client.CodeOverloaded {
+				results[position] = newRetryResult("the attempt with an approval", problem)
 			} else {
 				results[position] = answers[i]
 			}

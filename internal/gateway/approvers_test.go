@@ -161,3 +161,52 @@ func TestNoServiceHearsOfARequestOutsideTheScope(t *testing.T) {
 		t.Errorf("the service was asked about %d payouts, expected the 3 within the scope", askedCount.Load())
 	}
 }
+
+// dailyTotalSigner is a logSigner that needs an approval for a new payout of 0.50 EUR or more.
+type dailyTotalSigner struct{ logSigner }
+
+func (s *dailyTotalSigner) SignBatch(ctx context.Context, requests []client.Request) (results []client.Result, err error) {
+	for _, request := range requests {
+		amount, _, _ := receipt.CheckMessage(request.Message, []byte(request.RequestID), []byte(request.KeyID))
+		request.RequestID = receipt.CanonicalizeRequestID(request.RequestID)
+		if s.messages[request.RequestID] == nil && amount.MinorUnits >= 50 && len(request.Approvals) == 0 {
+			results = append(results, client.Result{Err: client.Errorf(client.CodeApprovalRequired, "max-daily-total")})
+		} else {
+			results = append(results, assert.RequireValue(s.logSigner.SignBatch(ctx, []client.Request{request}))...)
+		}
+	}
+	return results, nil
+}
+
+func TestApprovalRoundKeepsRequestsWithOneIDInOrder(t *testing.T) {
+	const uuid = "0f8fad5b-d9cb-469f-a165-70867728950e"
+	for _, c := range []struct {
+		behaviour     string
+		firstAmount   uint64
+		expectedCodes string
+	}{
+		{serviceApproves, 50, "ok ok request_id_conflict request_id_conflict"},
+		{serviceRefuses, 50, "approval_required ok ok request_id_conflict"},
+		{serviceFails, 50, "unavailable ok unavailable unavailable"},
+		{serviceFails, 101, "unavailable ok unavailable unavailable"},
+	} {
+		for _, laterID := range []string{uuid, strings.ToUpper(uuid)} {
+			table, _ := startServices(t, 1, time.Hour, c.behaviour)
+			requests := []client.Request{buildEuroRequest(uuid, "key-0", c.firstAmount), buildEuroRequest("other", "key-0", 1), buildEuroRequest(laterID, "key-0", 5), buildEuroRequest(laterID, "key-1", 6)}
+			results := assert.RequireValue(table.signBatch(t.Context(), &dailyTotalSigner{logSigner{messages: map[string][]byte{}}}, requests, nil))
+			if codes := formatCodes(results); codes != c.expectedCodes {
+				t.Errorf("service %s, first amount %d, later ID %s: codes are %s, expected %s", c.behaviour, c.firstAmount, laterID, codes, c.expectedCodes)
+			}
+		}
+	}
+}
+
+func formatCodes(results []client.Result) string {
+	codes := make([]string, len(results))
+	for i, result := range results {
+		if codes[i] = codeOK; result.Err != nil {
+			codes[i] = string(result.Err.Code)
+		}
+	}
+	return strings.Join(codes, " ")
+}

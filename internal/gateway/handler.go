@@ -119,7 +119,7 @@ func findRoute(path string) *route {
 func NewHandler(signer Signer, token string, metrics prometheus.Registerer) *Handler {
 	h := &Handler{
 		callers:          newCallerTable(signer, metrics),
-		memory:           &memoryBudget{limit: memoryLimit},
+		memory:           &memoryBudget{limit: memoryLimit, totalLimit: totalMemoryLimit},
 		anonymousUploads: semaphore.NewWeighted(maxAnonymousUploads),
 		callSeconds: promauto.With(metrics).NewHistogramVec(prometheus.HistogramOpts{
 			Name: "custody_gateway_call_seconds",

@@ -61,11 +61,16 @@ func serveTLS(server *http.Server, listener net.Listener, shedCalls *prometheus.
 	server.RegisterOnShutdown(startShutdown)
 	serveHTTP2 := func(_ *http.Server, secured *tls.Conn, handler http.Handler) {
 		secured.NetConn().(*bufferedConn).isEnabled = true
+		// This method is how net/http passes the result of ConnContext to an HTTP/2 server.
+		ctx := handler.(interface{ BaseContext() context.Context }).BaseContext()
+		options := options
+		if accepted, isTracked := ctx.Value(connectionKey{}).(*connection); isTracked {
+			accepted.chargeBytes(http2ConnectionSize - tlsConnectionSize)
+			options.OnGrowth = accepted.chargeBytes
+		}
 		conn := admission.NewConn(secured, options)
 		defer conn.CloseAndWait()
 		defer context.AfterFunc(serving, conn.StartShutdown)()
-		// This method is how net/http passes the result of ConnContext to an HTTP/2 server.
-		ctx := handler.(interface{ BaseContext() context.Context }).BaseContext()
 		ctx = connections.addConnection(context.WithValue(ctx, admissionKey{}, conn), secured)
 		defer connections.observeState(secured, http.StateClosed)
 		http2Server.ServeConn(securedConn{conn, secured}, &http2.ServeConnOpts{Context: ctx, Handler: handler, BaseConfig: baseConfig})

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/purlane/custody/client"
@@ -14,6 +15,12 @@ const (
 	// memoryLimit bounds the bodies and results of all calls in progress. It holds
 	// single calls at 12,000/s through a stall of 5 s.
 	memoryLimit = 384 << 20
+	// totalMemoryLimit bounds the connections and the calls together. The rest of the documented 2 GiB is for the SDK and for garbage.
+	totalMemoryLimit = 1400 << 20
+	// A call's bytes count callWeight times towards totalMemoryLimit, because the SDK copies each request.
+	callWeight = 2
+	// lookupSize estimates a goroutine that waits for a lookup.
+	lookupSize = 6 << 10
 	// callSize and resultSize estimate the memory of a call and of each of its
 	// results, apart from the messages.
 	callSize   = 4 << 10
@@ -36,13 +43,17 @@ const (
 	exemptDivisor = 64
 )
 
-var errMemoryFull = client.Errorf(client.CodeOverloaded, "calls in progress fill the gateway's %d bytes of memory; this call sent nothing", memoryLimit)
+var errMemoryFull = client.Errorf(client.CodeOverloaded, "calls in progress fill the gateway's memory; this call sent nothing")
 
 // memoryBudget charges a call for the bytes that have arrived, not for those that
 // it declares. When it is exhausted it ends the oldest transfers, so callers that
 // stall cannot keep the memory from those that do not.
+//
+// Calls share totalLimit with the connections. They take it from the unused ones, which are closed.
 type memoryBudget struct {
-	limit int64
+	limit, totalLimit int64
+	// connections is set by shareBudget.
+	connections atomic.Pointer[connectionTable]
 
 	mutex         sync.Mutex // guards the fields below, and those of every reservation
 	reservedBytes int64
@@ -82,15 +93,21 @@ func (r *reservation) getCallSize() int64 {
 func (r *reservation) reserveBytes(byteCount int64) error {
 	b := r.budget
 	var evicted []*reservation
+	limit, connections, callBytes := b.limit, b.connections.Load(), int64(0)
+	if connections != nil {
+		limit = min(limit, connections.callLimit.Load())
+	}
 	// An HTTP/2 deadline waits for its connection, so it is set after the mutex is released.
 	defer func() {
 		for _, other := range evicted {
 			other.interruptTransfer()
 		}
+		if connections != nil {
+			connections.closeUnused(callBytes)
+		}
 	}()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	limit := b.limit
 	if r.reservedBytes+byteCount > maxSmallReservation {
 		limit -= limit / headroomDivisor
 	}
@@ -106,7 +123,14 @@ func (r *reservation) reserveBytes(byteCount int64) error {
 	}
 	b.reservedBytes += byteCount
 	r.reservedBytes += byteCount
+	callBytes = b.reservedBytes
 	return nil
+}
+
+func (b *memoryBudget) getReservedBytes() int64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.reservedBytes
 }
 
 // reserveMinimum raises the reservation to byteCount even beyond the limit, because a

@@ -48,6 +48,10 @@ func (p *privatePayout) parseMessage() *receipt.Payout {
 
 func (p *privatePayout) isUnanswered() bool { return p.result == client.Result{} }
 
+func (p *privatePayout) needsLookup() bool {
+	return p.isUnanswered() && (p.objection != nil || p.replacesID != "")
+}
+
 func (p *privatePayout) hasConflict() bool {
 	return p.result.Err != nil && p.result.Err.Code == client.CodeRequestIDConflict && p.result.Err.LoggedRequestID == ""
 }
@@ -94,8 +98,9 @@ func (h *Handler) admitPayouts(c *call) (payouts []*privatePayout, secrets []con
 		}
 	}
 	if err == nil {
-		// A replacement has a second receipt.
-		err = c.reserveBytes(int64(len(selectPayouts(payouts, func(p *privatePayout) bool { return p.replacesID != "" }))) * resultSize)
+		// A lookup has a goroutine, and may return a second receipt.
+		lookupCount := len(selectPayouts(payouts, (*privatePayout).needsLookup))
+		err = c.reserveBytes(int64(lookupCount*resultSize + min(lookupCount, maxConcurrentLookups)*lookupSize))
 	}
 	return payouts, secrets, c.admitCall(len(payouts), err)
 }
@@ -108,8 +113,7 @@ func (h *Handler) servePayouts(c *call) error {
 	ctx, cancel := context.WithTimeout(c.request.Context(), client.CallTimeout)
 	defer cancel()
 	firstMessages := findFirstMessages(payouts)
-	visitConcurrently(payouts, func(p *privatePayout) bool { return p.isUnanswered() && (p.objection != nil || p.replacesID != "") },
-		func(p *privatePayout) { c.checkPayout(ctx, p, firstMessages[p.replacesID]) })
+	visitConcurrently(payouts, (*privatePayout).needsLookup, func(p *privatePayout) { c.checkPayout(ctx, p, firstMessages[p.replacesID]) })
 	if unanswered := selectPayouts(payouts, (*privatePayout).isUnanswered); len(unanswered) > 0 {
 		signed, err := c.signer.signPrivate(ctx, unanswered)
 		if err != nil {

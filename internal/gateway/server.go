@@ -8,8 +8,8 @@
 // Every route then reaches the SDK through a scopedSigner, which enforces the token's keys and
 // prefix.
 //
-// When memory or connections run out, the gateway ends the oldest stalled transfers, and never a
-// call that waits for the parties. docs/reference/gateway.md describes the API.
+// When memory or connections run out, the gateway ends the oldest idle connections and stalled
+// transfers, and never a call that waits for the parties. docs/reference/gateway.md describes the API.
 package gateway
 
 import (
@@ -143,6 +143,7 @@ func computeConnectionLimit(descriptorCount int) int {
 
 func serveAPI(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, handler *Handler, logger *slog.Logger) error {
 	connections := newConnectionTable(computeConnectionLimit(descriptors.GetConnectionLimit(maxConnections + maxPartySockets)))
+	connections.shareBudget(handler.memory)
 	descriptors.GrowTable(connections.limit + maxPartySockets)
 	server := &http.Server{
 		Handler:           handler,

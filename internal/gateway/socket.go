@@ -3,6 +3,8 @@ package gateway
 import (
 	"net"
 	"sync"
+
+	"github.com/purlane/custody/internal/gateway/admission"
 )
 
 const socketBufferSize = 32 << 10
@@ -31,9 +33,12 @@ type bufferedConn struct {
 	// unread is a part of buffer, which is nil if unread is empty.
 	buffer *[socketBufferSize]byte
 	unread []byte
+	// recordMeter measures the buffer in which crypto/tls keeps records, which is the target of each read.
+	recordMeter admission.PeakMeter
 }
 
 func (c *bufferedConn) Read(target []byte) (int, error) {
+	c.recordMeter.RecordSize(len(target))
 	if c.buffer == nil {
 		if !c.isEnabled || !c.hasBacklog || len(target) >= socketBufferSize {
 			count, err := c.Conn.Read(target)

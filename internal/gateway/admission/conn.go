@@ -40,6 +40,8 @@ type Options struct {
 	MaxHeaderSize int
 	// Refused and Abandoned count the dropped streams.
 	Refused, Abandoned prometheus.Counter
+	// OnGrowth is optional. It gets each increase of the buffers that the Conn and the server keep while they are idle.
+	OnGrowth func(byteCount int)
 }
 
 // Conn is the connection that the HTTP/2 server reads and writes.
@@ -51,7 +53,9 @@ type Conn struct {
 	readable chan struct{}
 	// expiryTimer belongs to Read.
 	expiryTimer *time.Timer
-	goroutines  sync.WaitGroup
+	// writeMeter belongs to Write.
+	writeMeter PeakMeter
+	goroutines sync.WaitGroup
 
 	mutex sync.Mutex // guards the fields below
 	// hasRoom is signalled when the socket may be read, hasOutput when it must be
@@ -86,6 +90,7 @@ func NewConn(socket net.Conn, options Options) *Conn {
 		createdAt:   time.Now(),
 		readable:    make(chan struct{}, 1),
 		expiryTimer: time.NewTimer(OverloadWait),
+		writeMeter:  PeakMeter{OnGrowth: options.OnGrowth},
 		bufferLimit: maxAnonymousBufferSize,
 		output:      outputBuffer{window: sendWindow{credit: initialWindowSize}},
 		peer:        peerState{streamWindow: initialWindowSize, headerTableSize: initialHeaderTableSize},

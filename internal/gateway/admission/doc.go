@@ -55,6 +55,8 @@
 //     place, which the handler answers with 431.
 //   - The socket is not read while a connection holds 32 MiB, or 32 KiB before its first
 //     authenticated call.
+//   - An idle connection holds no buffer for input or output. The framers keep theirs, and
+//     Options.OnGrowth reports those.
 //
 // Go 1.27 has no way to select the server's write scheduler, and its own visits every open stream
 // for each frame. That costs up to 13% of the goodput under overload, and the build tag http2legacy

@@ -26,8 +26,9 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	}
 	count := copy(buffer, c.input.Next(min(len(buffer), c.unreadCount)))
 	c.unreadCount -= count
-	if c.input.Len() == 0 && c.input.Cap() > maxRetainedSize {
-		c.input = bytes.Buffer{}
+	if c.input.Len() == 0 {
+		c.input.Reset()
+		c.input = *bytes.NewBuffer(releaseBuffer(c.input.Bytes()))
 	}
 	c.hasRoom.Signal()
 	return count, nil
@@ -85,9 +86,16 @@ func (c *Conn) waitForEvent() bool {
 	return false
 }
 
+func (c *Conn) appendInput(frames []byte) {
+	if c.input.Cap() == 0 {
+		c.input = *bytes.NewBuffer(acquireBuffer(nil))
+	}
+	c.input.Write(frames)
+}
+
 func (c *Conn) forwardOldest() {
 	oldest := c.waiting.getOldest()
-	c.input.Write(oldest.frames.Bytes())
+	c.appendInput(oldest.frames.Bytes())
 	c.lastForwardedID = oldest.id
 	c.lastWait = time.Since(c.createdAt) - oldest.openedAt
 	c.waiting.removeStream(oldest)
@@ -128,7 +136,7 @@ func (c *Conn) getRefusalAge() time.Duration {
 }
 
 func (c *Conn) sendRefusal(refused *stream) {
-	c.output.ownFrames = c.options.Refusal.appendFrames(c.output.ownFrames, refused, &c.peer, &c.output.window)
+	c.output.ownFrames = c.options.Refusal.appendFrames(acquireBuffer(c.output.ownFrames), refused, &c.peer, &c.output.window)
 	c.hasOutput.Signal()
 }
 

@@ -20,6 +20,12 @@ const (
 	initialHeaderTableSize = 4096
 )
 
+// These count the buffers that keep the size of the largest frame and of the largest header list. One that grows by doubling counts twice.
+const (
+	frameCopyCount  = 4
+	headerCopyCount = 7
+)
+
 // MaxDecodedSize bounds the header list that is decoded to keep the HPACK state. A larger one
 // is a connection error. It is twice what nghttp2, and so curl and Node, send by default.
 const MaxDecodedSize = 128 << 10
@@ -55,6 +61,8 @@ type frameReader struct {
 	isHead, expectsContinue bool
 	// headerSize is the size of the current header list (RFC 9113, section 6.5.2).
 	headerSize int
+	// These measure the buffers of this reader and of the server that grow with a frame and with a header list.
+	frameMeter, headerMeter PeakMeter
 }
 
 func newFrameReader(source io.Reader, maxHeaderSize int) *frameReader {
@@ -74,6 +82,7 @@ func (r *frameReader) readFrame() (inputFrame, error) {
 	if err != nil {
 		return inputFrame{}, err
 	}
+	r.frameMeter.RecordSize(frameCopyCount * int(header.Length))
 	parsed, err := r.framer.ReadFrameForHeader(header)
 	if streamErr, isStreamErr := errors.AsType[http2.StreamError](err); isStreamErr {
 		if header.Type == http2.FrameHeaders {
@@ -133,10 +142,12 @@ func (r *frameReader) appendReplacement(block []byte) []byte {
 // decodeFragments decodes first and its CONTINUATION frames.
 func (r *frameReader) decodeFragments(first *http2.HeadersFrame) error {
 	fragment, isLast := first.HeaderBlockFragment(), first.HeadersEnded()
-	for {
+	for encodedSize := 0; ; {
 		if _, err := r.decoder.Write(fragment); err != nil {
 			return http2.ConnectionError(http2.ErrCodeCompression)
 		}
+		encodedSize += len(fragment)
+		r.headerMeter.RecordSize(headerCopyCount * max(encodedSize, r.headerSize))
 		if r.headerSize > MaxDecodedSize {
 			return http2.ConnectionError(http2.ErrCodeProtocol)
 		}

@@ -13,6 +13,7 @@ import (
 func (c *Conn) readSocket() {
 	err := c.readPreface()
 	reader := newFrameReader(c.Conn, c.options.MaxHeaderSize)
+	reader.frameMeter.OnGrowth, reader.headerMeter.OnGrowth = c.options.OnGrowth, c.options.OnGrowth
 	for err == nil {
 		err = c.receiveFrame(reader)
 	}
@@ -165,6 +166,6 @@ func (c *Conn) holdFrame(target *stream, frame inputFrame) {
 }
 
 func (c *Conn) forwardBytes(encoded []byte) {
-	c.input.Write(encoded)
+	c.appendInput(encoded)
 	sendSignal(c.readable)
 }

@@ -12,8 +12,6 @@ import (
 const (
 	// maxOutputSize is the size of the unwritten output at which Write blocks.
 	maxOutputSize = 64 << 10
-	// maxRetainedSize is the capacity above which an empty buffer is released.
-	maxRetainedSize = 4 * maxOutputSize
 )
 
 // outputBuffer merges the server's output with the frames that a Conn itself sends.
@@ -40,7 +38,7 @@ func (o *outputBuffer) moveFrames(frames []byte) []byte {
 	if o.hasPreface {
 		// The server resets a refused stream if it reads more of its data. That must not overtake the refusal.
 		frames = append(frames, o.ownFrames...)
-		o.ownFrames = resetBuffer(o.ownFrames)
+		o.ownFrames = releaseBuffer(o.ownFrames)
 	}
 	frames = o.moveServerFrames(frames)
 	o.hasPreface = true
@@ -73,19 +71,16 @@ func (o *outputBuffer) moveServerFrames(frames []byte) []byte {
 		}
 	}
 	o.serverBytes = append(o.serverBytes[:0], o.serverBytes[offset:]...)
+	if len(o.serverBytes) == 0 {
+		o.serverBytes = releaseBuffer(o.serverBytes)
+	}
 	o.boundary -= offset
 	return frames
 }
 
-func resetBuffer(buffer []byte) []byte {
-	if cap(buffer) > maxRetainedSize {
-		return nil
-	}
-	return buffer[:0]
-}
-
-// Write buffers the server's output, so that one system call can send many responses.
+// Write buffers the server's output, so that one system call can send many responses. It must not be called concurrently.
 func (c *Conn) Write(data []byte) (int, error) {
+	c.writeMeter.RecordSize(len(data) * 5 / 4) // The server's framer appends each frame to one buffer.
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	output := &c.output
@@ -95,7 +90,7 @@ func (c *Conn) Write(data []byte) (int, error) {
 	if c.isClosed {
 		return 0, net.ErrClosed
 	}
-	output.serverBytes = append(output.serverBytes, data...)
+	output.serverBytes = append(acquireBuffer(output.serverBytes), data...)
 	output.boundary += findBoundary(output.serverBytes[output.boundary:])
 	if output.boundary > 0 {
 		c.hasOutput.Signal()
@@ -109,7 +104,7 @@ func (c *Conn) returnCredit(dataSize uint32) {
 }
 
 func (c *Conn) writeSocket() {
-	for frames := c.waitForOutput(nil); len(frames) > 0; frames = c.waitForOutput(resetBuffer(frames)) {
+	for frames := c.waitForOutput(nil); len(frames) > 0; frames = c.waitForOutput(releaseBuffer(frames)) {
 		if c.writeFrames(frames) != nil {
 			break
 		}
@@ -148,5 +143,5 @@ func (c *Conn) waitForOutput(frames []byte) []byte {
 	}
 	c.hasFlushed.Broadcast()
 	c.hasRoom.Signal()
-	return c.output.moveFrames(frames)
+	return c.output.moveFrames(acquireBuffer(frames))
 }

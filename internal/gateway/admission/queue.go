@@ -13,6 +13,8 @@ const (
 	streamOverhead = 128
 	// maxPooledSize exceeds the frames of a typical single call.
 	maxPooledSize = 2 << 10
+	// maxIdleStreams bounds the capacity that an empty queue keeps.
+	maxIdleStreams = 32
 )
 
 var frameBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -102,7 +104,9 @@ func (q *streamQueue) removeStream(removed *stream) {
 		q.head++
 		q.byteCount -= streamOverhead
 	}
-	if 2*q.head >= len(q.streams) {
+	if q.head == len(q.streams) && cap(q.streams) > maxIdleStreams {
+		q.streams, q.head = nil, 0
+	} else if 2*q.head >= len(q.streams) {
 		q.streams, q.head = slices.Delete(q.streams, 0, q.head), 0
 	}
 }

@@ -1,0 +1,28 @@
+# One budget for the gateway's calls and connections
+
+## Problem
+
+The gateway is documented to need 2 GiB. Its budget of 384 MiB counted only the bodies and results of calls. Testers exceeded 2 GiB with idle connections that had carried a batch (2,896 MiB), and with lookups during a stall (2,725 MiB).
+
+These are the heap and stacks of one idle HTTP/2 connection, measured in a test with 300 of them:
+
+| The connection has carried | Before | With pooled buffers | Charged |
+|---|--:|--:|--:|
+| one request | not measured | 54 kB | 59 kB |
+| a batch of 140 kB, and a client that accepts frames of 1 MiB | 501 kB | 220 kB | 239 kB |
+
+## Options
+
+- **Pool the buffers, and nothing else.** What remains belongs to `crypto/tls` and to the HTTP/2 framers, which never shrink their buffers. 20,000 connections of 220 kB are still 4.4 GB.
+- **Charge each connection the worst case.** Then only 6,000 fit, although 20,000 that carry single calls need about 1 GiB. Rejected by that calculation.
+- **Charge by the bytes that a connection has carried.** That is an upper bound, but every long-lived connection reaches the worst case. Rejected for the same reason.
+- **Give connections a fixed share.** Calls can take about 800 MiB of real memory, which would leave room for 11,000 connections even while there is no call.
+- **Charge the peak size of each buffer, in one budget with the calls.** This was built.
+
+## Design
+
+A connection is charged a fixed size when it is accepted, before it has shown a token. It is charged more whenever its largest TLS record, frame, header list or number of concurrent calls grows.
+A call's reservation counts twice, because the SDK copies each request, and an admitted call adds 8 KiB for its goroutine. A payout that needs a lookup reserves for that goroutine too.
+
+The sum is at most 1,400 MiB. The gateway makes room by closing the connection that has been unused for longest. Calls and their connections may take 90% of the sum, and a further call gets `overloaded`.
+The other 10% lets a new connection send its request before it is the oldest.
