@@ -8,11 +8,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/dev/devnet"
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/operator/clusterstatus"
 	"github.com/purlane/custody/internal/operator/submit"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/cluster"
 )
@@ -112,4 +114,35 @@ func TestDevActivatesTheRulesOfAnExistingDirectory(t *testing.T) {
 		}
 		cluster.RequireNoError(t, running.Stop())
 	}
+}
+
+// The parties' verdicts of version 5 are frozen, so until the activation only the commands refuse these cases.
+func TestCommandsAnticipateVersion6(t *testing.T) {
+	cluster.RunInParallel(t)
+	running, directory := cluster.Start(t, devnet.Options{KeyCount: 1, RulesVersion: protocol.BlockVersion5}), t.TempDir()
+	newPropose := func(arguments ...string) cluster.Command {
+		return cluster.NewCommand(t, append([]string{
+			"governance", "propose", "--genesis", running.Manifest.GenesisFile, "--policy", running.Manifest.PolicyFile, "--out", filepath.Join(directory, "proposal"),
+		}, arguments...)...)
+	}
+	cluster.NewCommand(t, "setup", "approver", "--dir", directory).RequireSuccess(t)
+	publicKeyPath := filepath.Join(directory, "approver.pub")
+	newPropose("remove-approver", publicKeyPath).RequireFailure(t, "submit set-limits")
+	newPropose("set-prefix", devnet.SubmitterID, "{").RequireFailure(t, "which takes the UUID")
+
+	keyIDs, limit := []string{devnet.GetKeyID(0)}, governance.Limit{Currency: receipt.Currency{'E', 'U', 'R'}, MaxAmount: 1, MaxDailyTotal: 1}
+	approvers := governance.NewApproverList(1, assert.RequireValue(config.LoadPublicKey(publicKeyPath)))
+	index := applyProposal(t, running, createProposal(t, running, governance.SetApprovers("", keyIDs, approvers, limit), governance.RemoveLimits("", keyIDs)), protocol.Quorum)
+	cluster.RequireNoError(t, submit.WaitUntilBinding(t.Context(), running.Genesis, index))
+	check := cluster.NewCommand(t, "setup", "check", "--policy", running.Manifest.PolicyFile, publicKeyPath)
+	check.RequireFailure(t, "can install again")
+
+	cluster.RequireNoError(t, running.ActivateRules(t.Context(), 0))
+	cluster.WaitUntil(t, "a retired approver", func() error {
+		if result := check.Run(t); result.Stdout != "retired\n" {
+			return fmt.Errorf("the command gives %+v", result)
+		}
+		return nil
+	})
+	newPropose("set-prefix", devnet.SubmitterID, "{").RequireSuccess(t)
 }

@@ -25,6 +25,15 @@ import (
 // joinerRequestCount makes a party that lacks them a joiner.
 const joinerRequestCount = 300_000
 
+// These IDs are logged under block version 4, so only the index of the old UUIDs finds their other spellings.
+const oldMixedCaseID, oldCancelledID = "AbCdEf00-0000-4000-8000-000000000002", "ABCDEF00-0000-4000-8000-000000000003"
+
+func buildRequestWithID(requestID string) client.Request {
+	request := cluster.NewRequest(0)
+	request.RequestID = requestID
+	return request
+}
+
 // joinerHistory is a long history whose first payouts were ordered by the cluster itself.
 type joinerHistory struct {
 	longHistory
@@ -42,7 +51,12 @@ func TestJoiner(t *testing.T) {
 	history := &joinerHistory{oldest: cluster.NewRequest(0), cancelled: cluster.NewRequest(0), backupDirectory: t.TempDir()}
 	history.Workload, history.oldest.RequestID = Workload{KeyCount: cluster.KeyCount, HasPayouts: true}, "ABCDEF00-0000-4000-8000-000000000001"
 	options := devnet.Options{Directory: t.TempDir(), BasePort: cluster.ReservePorts(t)}
-	history.Cluster = cluster.Start(t, options)
+	firstOptions := options
+	firstOptions.KeepsRules = true
+	history.Cluster = cluster.Start(t, firstOptions)
+	history.Sign(t, buildRequestWithID(oldMixedCaseID))
+	history.requireCancellation(t, buildRequestWithID(oldCancelledID), true)
+	assert.RequireNoError(t, history.ActivateRules(t.Context(), 0))
 	history.receipts = append(history.receipts, history.Sign(t, history.oldest))
 	history.requireCancellation(t, history.cancelled, true)
 	assert.RequireNoError(t, history.Stop())
@@ -160,6 +174,9 @@ func (h *joinerHistory) checkOldIDs(t *testing.T, number uint64) {
 	otherSpelling := h.oldest
 	otherSpelling.RequestID = strings.ToLower(h.oldest.RequestID)
 	h.requireRefusal(t, otherSpelling, client.CodeRequestIDConflict)
+	for _, oldID := range []string{oldMixedCaseID, oldCancelledID} {
+		h.requireRefusal(t, buildRequestWithID(strings.ToLower(oldID)), client.CodeRequestIDConflict)
+	}
 	h.requireRefusal(t, h.cancelled, client.CodeCancelled)
 	h.requireCancellation(t, h.oldest, false)
 

@@ -18,6 +18,7 @@ import (
 	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/test/cluster"
 	"github.com/purlane/custody/test/history"
+	"github.com/purlane/custody/test/largelog"
 )
 
 var seed = flag.Uint64("seed", 1, "seed of the order of the parties and of the faults")
@@ -112,9 +113,12 @@ func startRun(t testing.TB, profile profile) *run {
 	if profile.hasLongHistory {
 		cluster.RequireNoError(t, cluster.Start(t, options).Stop())
 		cluster.Command{Arguments: []string{
-			cluster.GetProgramOfCommit(t, profile.release.commit, "./test/largelog/logtool"), "extend", "--dir", r.directory, "--payouts", "--discard-messages",
+			cluster.GetProgramOfCommit(t, profile.release.commit, "./test/largelog/logtool"), "extend", "--dir", r.directory, "--payouts",
 			"--keys", strconv.Itoa(r.countLoadKeys()), "--requests", strconv.Itoa(historyRequestCount),
 		}}.RequireSuccess(t)
+		// The release's tool adds empty blocks only if it also discards the messages, without which no party is complete.
+		emptyBlocks := largelog.Options{RequestsPerEnvelope: 1, EnvelopesPerBlock: 1, EmptyBlockCount: largelog.ArchivableBlockCount}
+		cluster.RequireNoError(t, largelog.ExtendLog(t.Context(), r.directory, emptyBlocks))
 	}
 	if profile.usesTap {
 		t.Cleanup(r.tap.Close)
@@ -190,7 +194,7 @@ func (r *run) waitUntilComplete(parties protocol.PartySet) {
 			if err := r.CheckParty(r.t.Context(), id); err != nil {
 				return err
 			}
-			if report := r.fetchReport(id); !report.Complete || !report.Contributing {
+			if report := r.fetchReport(id); !report.Complete || !report.Contributing || report.IndexingOldUUIDs {
 				return fmt.Errorf("it reports %+v", report)
 			}
 			return nil

@@ -35,12 +35,13 @@ func TestReadinessNamesEachPartyAndItsReason(t *testing.T) {
 	cluster[1].Report.SupportedRulesVersion, cluster[1].Report.Version = protocol.BlockVersion4, "\x1b[2J"
 	cluster[2].Report.SignerCount = 0
 	cluster[3].Report.PendingEpoch = 2
+	cluster[4].Report.IndexingOldUUIDs = true
 	readiness := cluster.AssessReadiness(protocol.MaxBlockVersion)
-	if readiness.Unready != protocol.NewPartySet(1, 2, 3, 4) || readiness.Outdated != protocol.NewPartySet(2) {
-		t.Fatalf("unready are %s and outdated are %s, expected party-1 to party-4 and party-2", readiness.Unready, readiness.Outdated)
+	if readiness.Unready != protocol.NewPartySet(1, 2, 3, 4, 5) || readiness.Outdated != protocol.NewPartySet(2) {
+		t.Fatalf("unready are %s and outdated are %s, expected party-1 to party-5 and party-2", readiness.Unready, readiness.Outdated)
 	}
 	lines := strings.Split(readiness.Describe(protocol.AllParties), "\n")
-	for i, expected := range []string{"party-1: it gives no report: connection refused", `version 4; the replica is \x1b[2J`, "party-3: no signer", "party-4: it waits for epoch 2"} {
+	for i, expected := range []string{"party-1: it gives no report: connection refused", `version 4; the replica is \x1b[2J`, "party-3: no signer", "party-4: it waits for epoch 2", "party-5: its replica is still indexing"} {
 		if !strings.Contains(lines[i], expected) {
 			t.Errorf("line %d is %q, expected %q", i+1, lines[i], expected)
 		}

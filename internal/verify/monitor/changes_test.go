@@ -60,3 +60,14 @@ func TestReportsEachChangeOfItsKeysOnce(t *testing.T) {
 		checkStep(nil, "create-keys[key-0]", "grant-keys[key-0]backend", "set-limits[key-0]")
 	})
 }
+
+func TestCopiedGrantIsAChangeOfItsKey(t *testing.T) {
+	permissions := keyPermissions{Grants: map[string]bool{"granted": true, "withdrawn": false}}
+	for _, predecessorID := range []string{"granted", "withdrawn", "unknown"} {
+		operation := governance.Operation{Kind: governance.KindCopyGrants, SubmitterID: "after-" + predecessorID, PredecessorID: predecessorID}
+		expected := predecessorID == "granted"
+		if isChange := permissions.applyOperation(&operation, false, false); isChange != expected || permissions.Grants[operation.SubmitterID] != expected {
+			t.Errorf("the copy from %s is a change: %t, and the grants are %v", predecessorID, isChange, permissions.Grants)
+		}
+	}
+}
