@@ -163,6 +163,7 @@ func TestFilesRoundTripAndDescribeEveryField(t *testing.T) {
 
 func FuzzParseProposal(f *testing.F) {
 	f.Add(proposeAt(startTime, CreateKeys([]string{"k{0..9}"}), AddSubmitter("s", derivePublicKey("s")), GrantKeys("s", []string{"k3"})).Bytes)
+	f.Add(proposeAt(startTime, RevokeSubmitter("s"), AddSubmitter("t", derivePublicKey("t")), Operation{Kind: KindCopyGrants, SubmitterID: "t", PredecessorID: "s"}).Bytes)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		proposal, err := ParseProposal(data)
 		if err != nil {

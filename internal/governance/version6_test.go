@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"filippo.io/edwards25519"
+	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/purlane/custody/internal/approval"
 	"github.com/purlane/custody/internal/protocol"
@@ -144,4 +145,25 @@ func TestSubmitterWithManyWithdrawnKeysIsReplaced(t *testing.T) {
 	}
 	// A later copy would undo the withdrawals since.
 	requireErrorText(t, state.Apply(startTimeMS, writeOnline(state, Operation{Kind: KindCopyGrants, SubmitterID: "u", PredecessorID: "s"})), "does not replace")
+}
+
+func FuzzReadRules(f *testing.F) {
+	marshalRules := func(state *State) []byte {
+		var builder cryptobyte.Builder
+		state.MarshalRules(&builder)
+		return builder.BytesOrPanic()
+	}
+	state := newApproverStateOfVersion(f, protocol.BlockVersion6)
+	assert.RequireNoError(f, state.Apply(startTimeMS, writeOnline(state, assert.RequireValue(state.BuildReplacement("s", "u", derivePublicKey("u")))...)))
+	f.Add(marshalRules(state))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		parsed, input := restoreState(state), cryptobyte.String(data)
+		if !parsed.ReadRules(&input) {
+			return
+		}
+		restored, expected := restoreState(state), marshalRules(parsed)
+		if input = expected; !restored.ReadRules(&input) || !slices.Equal(marshalRules(restored), expected) {
+			t.Fatalf("rules %x do not survive encoding", expected)
+		}
+	})
 }

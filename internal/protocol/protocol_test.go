@@ -139,8 +139,11 @@ func FuzzParseBlock(f *testing.F) {
 
 func FuzzParseIdentity(f *testing.F) {
 	f.Add(testGenesis.MarshalIdentity())
+	withRules := *testGenesis
+	withRules.FirstRules = protocol.MaxBlockVersion
+	f.Add(withRules.MarshalGenesisIdentity())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if genesis, err := protocol.ParseIdentity(data); err == nil && !bytes.Equal(genesis.MarshalIdentity(), data) {
+		if genesis, err := protocol.ParseIdentity(data); err == nil && !bytes.Equal(genesis.MarshalGenesisIdentity(), data) {
 			t.Fatalf("identity %x has a second encoding", data)
 		}
 	})

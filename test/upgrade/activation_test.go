@@ -8,6 +8,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -171,6 +172,31 @@ func TestExcludedPartiesRejoin(t *testing.T) {
 	r.requireService(excluded)
 	cluster.RequireNoError(t, errors.Join(logs.CheckNoMatch(snapshotLine), logs.CheckNoMatch(damageLine)))
 
+	r.rejoinExcludedParties(excluded)
+	r.requireNoMiss(stopLoads())
+	r.finishRun()
+}
+
+// A replica of the last release exits under rules that it lacks. It rejoins with its own disk once it is upgraded.
+func TestExcludedPartiesOfTheLastReleaseRejoin(t *testing.T) {
+	suite.RequireFull(t)
+	cluster.RunInParallelUnderLoad(t)
+	r := startRun(t, newTestProfile(lastRelease))
+	report := r.fetchReport(1)
+	excluded := protocol.NewPartySet(report.Leader, report.Successor)
+	r.upgradeAtOnce(protocol.AllParties &^ excluded)
+	stopLoads := r.startLoads(r.Client, r.NewClient(t, nil), testRate, 1)
+	r.requireUnready(excluded)
+	r.submitActivation(r.approveActivation(excluded), protocol.AllParties&^excluded)
+	for _, id := range excluded.ListMembers() {
+		cluster.WaitUntil(t, "the exit of "+id.String(), func() error {
+			if replica := r.GetParty(id).Replica; replica.IsRunning() || !strings.Contains(replica.ReadLogTail(), "this replica is too old") {
+				return errors.New(replica.ReadLogTail())
+			}
+			return nil
+		})
+	}
+	r.requireService(excluded)
 	r.rejoinExcludedParties(excluded)
 	r.requireNoMiss(stopLoads())
 	r.finishRun()
