@@ -106,10 +106,15 @@ func (s *schedule) checkLiveness() {
 		early = append(early, s.runObstructedStep(changeRate, faultySubmitterRate))
 	}
 	s.logf("recovered")
+	latencyBound := promisedLatency
+	if s.isFlooded {
+		latencyBound = floodedLatency
+		s.floodMempools()
+	}
 	for end := s.now + obstructedDuration; s.now < end; {
 		late = append(late, s.runObstructedStep(changeRate, faultySubmitterRate))
 	}
-	s.checker.counts.maxLatency = requireSigned(late, promisedLatency)
+	s.checker.counts.maxLatency = requireSigned(late, latencyBound)
 	s.checker.counts.maxRecoveryLatency = requireSigned(early, recoveryBound)
 }
 

@@ -36,6 +36,8 @@ type schedule struct {
 	baseDelay  time.Duration
 	// hasActivations is true if some envelopes raise the block version.
 	hasActivations bool
+	// isFlooded makes checkLiveness fill the mempools once the quorum has recovered.
+	isFlooded bool
 }
 
 func newSchedule(seed uint64) *schedule {

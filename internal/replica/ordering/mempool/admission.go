@@ -52,14 +52,20 @@ func (c *Core) Offer(envelope *protocol.Envelope, source protocol.PartyID) (bool
 		return false, nil
 	case source != Direct && (target == nil || !target.fetch.asked.Contains(source)):
 		return false, errUnrequested
-	case source == Direct && !c.quotas.hasRoom(envelope, false, target):
-		return false, ErrFull
-	case source != Direct && !target.isFinalized() && !c.quotas.hasRoom(envelope, false, target):
-		c.postponeFetch(target, source, ErrFull)
+	case (source == Direct || !target.isFinalized()) && !c.checkRoom(newCharge(envelope, false), target):
 		return false, ErrFull
 	}
 	c.getEntry(envelope.Digest, len(envelope.Bytes)).isVerifying = true
 	return true, nil
+}
+
+// checkRoom is quotas.hasRoom, and notes a refusal in target unless that is nil.
+func (c *Core) checkRoom(needed charge, target *entry) bool {
+	hasRoom := c.quotas.hasRoom(needed, target)
+	if !hasRoom && target != nil {
+		target.fetch.refused = needed
+	}
+	return hasRoom
 }
 
 // AddVerified completes an Offer. If it returns nil, the envelope is held until
@@ -97,7 +103,7 @@ func (c *Core) checkAcceptance(target *entry, envelope *protocol.Envelope, sourc
 		return errShortLived
 	case c.quotas.effects[effect{source, verification.EffectKey}] && !target.hasHonestHolder():
 		return errCopy
-	case !c.quotas.hasRoom(envelope, c.isOld(verification.Resolution), target):
+	case !c.checkRoom(newCharge(envelope, c.isOld(verification.Resolution)), target):
 		return ErrFull
 	}
 	return nil

@@ -112,6 +112,10 @@ type entry struct {
 	// inquiry is nil unless the peers are being asked for the envelope's matches.
 	inquiry    *inquiry
 	resolution Resolution
+	// proposer is the leader whose allowance the envelope may use, if isProposed.
+	proposer protocol.PartyID
+	// isExpired means that the envelope counts against no quota.
+	isChargedToProposer, isExpired bool
 
 	isSpooled, isAnswered, isResolved                            bool
 	isVerifying, isProposed, isProven, isMissingReady, isRemoved bool
@@ -176,9 +180,9 @@ type Core struct {
 	provenAnswers  []matches.Answer
 	pacer          pacer
 
-	// These pace HasWork, IsQuorumFetching, fetchFinalized, fetchProposed, fetchProven, prunePending and repeatMatchQueries.
-	workScan, quorumScan, finalizedScan, proposedScan, provenScan, pruningScan, inquiryScan scanBudget
-	isWorkScanPostponed, wasQuorumFetching                                                  bool
+	// These pace HasWork, IsQuorumFetching, fetchFinalized, fetchProposed, fetchProven, prunePending, repeatMatchQueries and releaseExpired.
+	workScan, quorumScan, finalizedScan, proposedScan, provenScan, pruningScan, inquiryScan, expiryScan scanBudget
+	isWorkScanPostponed, wasQuorumFetching                                                              bool
 	// visitCount counts the entries that scans have visited, so that tests can bound the work.
 	visitCount int
 
@@ -195,6 +199,7 @@ func New(config Config, now time.Time) *Core {
 		lateCopy: lateCopy{arrivedAt: -never}, finalizedCopy: lateCopy{arrivedAt: -never},
 		workScan: newScanBudget(), quorumScan: newScanBudget(), finalizedScan: newScanBudget(),
 		proposedScan: newScanBudget(), provenScan: newScanBudget(), pruningScan: newScanBudget(), inquiryScan: newScanBudget(),
+		expiryScan:  newScanBudget(),
 		entries:     make(map[protocol.Digest]*entry),
 		quotas:      quotas{accounts: make(map[accountKey]*account), effects: make(map[effect]bool)},
 		activations: activations{getVersion: config.GetActivatedVersion, versions: make(map[protocol.Digest]uint8)},
@@ -217,6 +222,7 @@ func (c *Core) SetTime(now time.Time) {
 	if c.isWorkScanPostponed && c.now >= c.workScan.resumeAt {
 		c.isWorkScanPostponed, c.hasPayloadChange = false, true
 	}
+	c.releaseExpired()
 	c.advancePacer()
 }
 

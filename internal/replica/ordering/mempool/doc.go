@@ -73,10 +73,14 @@
 //
 // A submitter's unapplied envelopes may use as much of a shared budget as remains free, so one
 // submitter gets at most half. Governance envelopes, and ceremony envelopes, each count as one
-// submitter. Envelopes that peers have acknowledged get more room, and those of the next finalized
-// blocks have their own allowance, so a full mempool cannot stop the log. Replicas apply their
-// quotas independently, so an envelope that one refuses as busy may still be logged through the
-// others.
+// submitter. Envelopes that peers have acknowledged get more room. Replicas apply their quotas
+// independently, so an envelope that one refuses as busy may still be logged through the others.
+// A replica fetches an envelope that it has refused for lack of room only once it has that room.
+//
+// However full the mempool is, three kinds of envelope have room, so that it can neither stop the log
+// nor starve a submitter: those of the next finalized block, those that a leader proposes, and those
+// of an account below its share. An envelope that has expired by the local clock counts against no
+// quota, but stays held until block time passes it. quota.go has the bound of each.
 //
 // Anybody can wrap one proposal or ceremony message in many envelopes. A replica keeps one of those
 // from clients, one from each peer, and those that three parties acknowledge. Of a peer's

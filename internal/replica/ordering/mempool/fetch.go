@@ -28,6 +28,8 @@ type fetchState struct {
 	retryAt instant
 	// isInRange is true from TakeRange until ReturnRange.
 	isInRange bool
+	// refused is the charge of a copy that had no room, or zero.
+	refused charge
 }
 
 // needsRequest reports whether the envelope is neither held nor requested. No envelope
@@ -235,7 +237,12 @@ func (c *Core) fetchAcknowledged(holder protocol.PartyID) {
 }
 
 func (c *Core) isFetchDue(target *entry) bool {
-	return target.needsRequest() && c.hasReached(max(c.getFetchTime(target), target.fetch.retryAt))
+	return target.needsRequest() && !c.lacksRoom(target) && c.hasReached(max(c.getFetchTime(target), target.fetch.retryAt))
+}
+
+// lacksRoom reports whether a fetched copy of target is known to be refused. It would only fill the link.
+func (c *Core) lacksRoom(target *entry) bool {
+	return target.fetch.refused.cost > 0 && !target.isFinalized() && !c.quotas.hasRoom(target.fetch.refused, target)
 }
 
 // getFetchTime returns the time until which a direct copy is still expected.

@@ -40,6 +40,14 @@ func newCandidate(held *entry) candidate {
 	return candidate{held, claim{held.size, held.envelope.NotAfterMS}}
 }
 
+// getWeight returns the part of a block that the envelope takes. It exceeds the size only for thousands of tiny requests.
+func (m candidate) getWeight() int {
+	if m.envelope == nil {
+		return m.claim.size
+	}
+	return max(m.claim.size, computeCost(m.envelope)/maxCostRatio)
+}
+
 // addClaim records an acknowledgement of a missing envelope. At the fifth, the envelope is
 // available to the voters, and a claim that three parties share is true. So a submitter
 // that omits the leader, or a packet that is lost on the way to it, delays no proposal.
@@ -106,7 +114,7 @@ func (c *Core) listProposable(ancestors []*protocol.Block, timestampMS uint64) (
 	}
 	byteLimit = maxBlockBytes
 	if hasBacklog {
-		byteLimit = min(max(readyBytes/backlogBlockCount, minBacklogBlockBytes, proposable[0].claim.size), maxBlockBytes)
+		byteLimit = min(max(readyBytes/backlogBlockCount, minBacklogBlockBytes, proposable[0].getWeight()), maxBlockBytes)
 	}
 	// An envelope is ready for about twice as long as it is unacknowledged, so
 	// this budget follows any rate that five parties have been shown to receive.
@@ -132,11 +140,11 @@ func selectFairly(candidates []candidate, byteLimit int) []candidate {
 	slices.SortStableFunc(ranked[min(1, len(ranked)):], func(a, b rankedEntry) int { return cmp.Compare(a.rank, b.rank) })
 	selected, isFull := candidates[:0], make(map[*account]bool)
 	for _, next := range ranked {
-		if isFull[next.account] || next.claim.size > byteLimit || len(selected) == protocol.MaxBlockEnvelopes {
+		if isFull[next.account] || next.getWeight() > byteLimit || len(selected) == protocol.MaxBlockEnvelopes {
 			isFull[next.account] = true
 			continue
 		}
-		selected, byteLimit = append(selected, next.candidate), byteLimit-next.claim.size
+		selected, byteLimit = append(selected, next.candidate), byteLimit-next.getWeight()
 	}
 	return selected
 }
@@ -236,7 +244,14 @@ func (c *Core) addProposal(ancestors []*protocol.Block, block *protocol.Block, l
 		included[ref.Digest] = true
 	}
 	for _, ref := range block.Envelopes {
-		c.addAcknowledgement(leader, Acknowledgement{Digest: ref.Digest, Size: ref.Size}).isProposed = true
+		target := c.addAcknowledgement(leader, Acknowledgement{Digest: ref.Digest, Size: ref.Size})
+		target.isProposed = true
+		if target.envelope == nil {
+			target.proposer = leader
+		}
+		if target.fetch.refused.cost > 0 {
+			target.fetch.retryAt = 0
+		}
 	}
 	return true
 }
