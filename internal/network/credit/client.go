@@ -30,6 +30,9 @@ const (
 	// estimate of a commit's queueing is rough, and a latency of toleratedCommitTime + targetDelay is better than a refusal.
 	toleratedCommitTime = 500 * time.Millisecond
 	linkDecayTime       = 2 * time.Second
+
+	// A client that follows its grant has up to overdraftFactor times its limit in flight, since each class of calls has a reserve.
+	overdraftFactor = 1.5
 )
 
 // Client is the account of one connection of a submitter.
@@ -44,7 +47,7 @@ type Client struct {
 	latencies  latencies
 	// submitted holds the open tickets that the mempool has taken, oldest first.
 	submitted list.List
-	// openedCost and closedCost are sums over all tickets.
+	// openedCost and closedCost are sums over all tickets. An old one counts as closed.
 	openedCost, closedCost float64
 	// recentCost is that of the delivered requests, without their envelopes.
 	recentCost decayingSum
@@ -83,13 +86,25 @@ func (c *Client) ComputeGrant(now time.Time, demand Demand) Grant {
 	c.linkDelay = max(demand.LinkDelay, time.Duration(float64(c.linkDelay)*computeDecay(now.Sub(c.pingedAt), linkDecayTime)))
 	c.demand, c.pingedAt = demand, now
 	w.divideCredits(now)
-	return Grant{Limit: c.computeMatchedLimit(now), EnvelopeGap: w.envelopeGap, IsSaturated: c.isSaturated(now)}
+	return Grant{Limit: c.computeMatchedLimit(now), EnvelopeGap: w.envelopeGap, IsSaturated: c.isSaturated(now), BurstLimit: c.share * MaxCallCost}
 }
 
 // computeLimit adds one envelope, which could otherwise take all of a small share.
 func (c *Client) computeLimit(now time.Time) float64 {
 	measuredLimit := c.computeOwnLimit(now) + c.share*c.window.computeSharedCost(now)
 	return max(measuredLimit, c.computeSlowStartLimit(now), c.computeFloor(now)) + EnvelopeCost
+}
+
+// IsOverdrawn reports whether the client has more in flight than its Grant.Limit allows.
+func (c *Client) IsOverdrawn(now time.Time) bool {
+	c.window.mutex.Lock()
+	defer c.window.mutex.Unlock()
+	return c.computeOverdraft(now, c.openedCost-c.closedCost) > 0
+}
+
+// computeOverdraft returns the part of openCost that a client would not have sent if it followed its grant.
+func (c *Client) computeOverdraft(now time.Time, openCost float64) float64 {
+	return max(openCost-overdraftFactor*c.computeLimit(now), 0)
 }
 
 // computeFloor returns the client's part of the least window. A wait for processors lowers it in an

@@ -26,8 +26,8 @@
 //
 // An SDK that states no demand follows no grant, so it is steered through the load that a pong reports (see Client.ComputeLoadGain).
 //
-// A grant never refuses an envelope. A party only defers one that far exceeds the grant, and
-// only while another client is saturated (see Ticket.MustYield).
+// A grant never refuses an envelope. A party only defers one that far exceeds the grant, and only while
+// another client is saturated or exceeds its grant too. All clients share one tolerance (see Ticket.MustYield).
 package credit
 
 import (
@@ -44,7 +44,7 @@ import (
 const (
 	// EnvelopeCost covers an envelope's signature, acknowledgements and signing sessions.
 	EnvelopeCost = 24
-	// MaxCallCost is the cost of the largest call of payouts. A client admits a call whole, and so may exceed its grant by that.
+	// MaxCallCost is the cost of the largest call of payouts. The clients share it as their Grant.BurstLimit, and as their overdraft.
 	MaxCallCost = 16000
 	requestCost = 0.7
 	byteCost    = requestCost / 1024
@@ -69,14 +69,20 @@ type Grant struct {
 	EnvelopeGap time.Duration
 	// IsSaturated means that the client's work meets a queue, so that a higher Limit would not raise its rate.
 	IsSaturated bool
+	// BurstLimit replaces a lower Limit for large calls unless IsSaturated. So an idle cluster gets the largest
+	// call of a sole client at once, before any throughput is measured.
+	BurstLimit float64
 }
 
 // DefaultGrant stands for that of a party that sends none.
-var DefaultGrant = Grant{Limit: 8192}
+var DefaultGrant = Grant{Limit: 8192, BurstLimit: MaxCallCost}
 
 // Encode returns the grant as part of a pong.
 func (g Grant) Encode() *wire.Grant {
-	return &wire.Grant{CreditCount: encodeCost(g.Limit), EnvelopeGapUs: uint32(g.EnvelopeGap.Microseconds()), Saturated: g.IsSaturated}
+	return &wire.Grant{
+		CreditCount: encodeCost(g.Limit), BurstCreditCount: encodeCost(g.BurstLimit),
+		EnvelopeGapUs: uint32(g.EnvelopeGap.Microseconds()), Saturated: g.IsSaturated,
+	}
 }
 
 // DecodeGrant returns DefaultGrant for nil.
@@ -88,6 +94,7 @@ func DecodeGrant(encoded *wire.Grant) Grant {
 		Limit:       float64(max(encoded.CreditCount, 1)),
 		EnvelopeGap: min(time.Duration(encoded.EnvelopeGapUs)*time.Microsecond, maxEnvelopeGap),
 		IsSaturated: encoded.Saturated,
+		BurstLimit:  float64(encoded.BurstCreditCount),
 	}
 }
 
@@ -97,6 +104,8 @@ func MergeGrants(grants []Grant) (merged Grant) {
 	const index = protocol.WeakQuorum - 1
 	slices.SortFunc(grants, func(a, b Grant) int { return cmp.Compare(a.Limit, b.Limit) })
 	merged.Limit = grants[index].Limit
+	slices.SortFunc(grants, func(a, b Grant) int { return cmp.Compare(a.BurstLimit, b.BurstLimit) })
+	merged.BurstLimit = grants[index].BurstLimit
 	slices.SortFunc(grants, func(a, b Grant) int { return cmp.Compare(b.EnvelopeGap, a.EnvelopeGap) })
 	merged.EnvelopeGap = grants[index].EnvelopeGap
 	saturatedCount := 0

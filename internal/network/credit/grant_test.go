@@ -11,8 +11,8 @@ import (
 
 func TestTwoPartiesCanNeitherThrottleNorFlood(t *testing.T) {
 	throttling := DecodeGrant(&wire.Grant{EnvelopeGapUs: math.MaxUint32, Saturated: true})
-	flooding := DecodeGrant(&wire.Grant{CreditCount: math.MaxUint32})
-	for _, honest := range []Grant{{5000, 20 * time.Millisecond, false}, {5000, 20 * time.Millisecond, true}} {
+	flooding := DecodeGrant(&wire.Grant{CreditCount: math.MaxUint32, BurstCreditCount: math.MaxUint32})
+	for _, honest := range []Grant{{5000, 20 * time.Millisecond, false, 8000}, {5000, 20 * time.Millisecond, true, 8000}} {
 		for honestCount := 3; honestCount <= 5; honestCount++ {
 			for _, faulty := range [][]Grant{{throttling, throttling}, {throttling, flooding}, {flooding, flooding}} {
 				if merged := MergeGrants(slices.Concat(faulty, slices.Repeat([]Grant{honest}, honestCount))); merged != honest {
@@ -24,7 +24,7 @@ func TestTwoPartiesCanNeitherThrottleNorFlood(t *testing.T) {
 }
 
 func TestGrantAndDemandSurviveTheirEncoding(t *testing.T) {
-	grant, demand := Grant{1234, 56 * time.Millisecond, true}, Demand{789, 30 * time.Millisecond, 5 * time.Millisecond, true}
+	grant, demand := Grant{1234, 56 * time.Millisecond, true, 8000}, Demand{789, 30 * time.Millisecond, 5 * time.Millisecond, true}
 	if decoded := DecodeGrant(grant.Encode()); decoded != grant {
 		t.Errorf("got %+v, expected %+v", decoded, grant)
 	}

@@ -11,6 +11,8 @@ type Ticket struct {
 	cost   float64
 	// precedingCost is the client's openedCost before this ticket.
 	precedingCost float64
+	// isReleased means that cost is part of the client's closedCost.
+	isReleased bool
 	// submittedAt and committedAt are zero until those events.
 	openedAt, submittedAt, committedAt time.Time
 	// element is the ticket's entry in Client.submitted, if it has one.
@@ -37,8 +39,8 @@ func (c *Client) OpenTicket(now time.Time, requestCount, byteCount int) *Ticket 
 	return opened
 }
 
-// MustYield reports whether the party should not yet pass the envelope to its mempool: the client's
-// earlier submissions exceed its grant by more than a call can, and another client is saturated.
+// MustYield reports whether the party should not yet pass the envelope to its mempool: the client's earlier
+// submissions overdraw its grant by more than Window.overdraftLimit, and another client is saturated or overdraws too.
 // Its peers are not affected, so the party still fetches an envelope that they acknowledge or propose.
 func (t *Ticket) MustYield(now time.Time) bool {
 	c, w := t.client, t.client.window
@@ -49,7 +51,21 @@ func (t *Ticket) MustYield(now time.Time) bool {
 	if c.isCountedAsSaturated {
 		otherSaturatedCount--
 	}
-	return otherSaturatedCount > 0 && t.precedingCost-c.closedCost > c.computeLimit(now)+MaxCallCost
+	isContended := otherSaturatedCount > 0 || w.overdraftLimit < MaxCallCost
+	return isContended && c.computeOverdraft(now, t.precedingCost-c.closedCost) > w.overdraftLimit
+}
+
+// MarkOld takes an envelope that waits for old entries out of its client's overdraft, as the client takes it out of its grant.
+func (t *Ticket) MarkOld() {
+	t.client.window.mutex.Lock()
+	defer t.client.window.mutex.Unlock()
+	t.releaseOverdraft()
+}
+
+func (t *Ticket) releaseOverdraft() {
+	if !t.isReleased {
+		t.isReleased, t.client.closedCost = true, t.client.closedCost+t.cost
+	}
 }
 
 // MarkSubmitted starts the commit time: the mempool has taken the envelope, which took intakeDuration. Call it at most once.
@@ -93,10 +109,11 @@ func (t *Ticket) Close(now time.Time, isDelivered bool) {
 	if t.element != nil {
 		c.submitted.Remove(t.element)
 	}
-	c.closedCost += t.cost
+	t.releaseOverdraft()
 	c.throughput.closeSubmission(now, t.cost)
 	w.throughput.closeSubmission(now, t.cost)
-	if !isDelivered {
+	// A client also releases the submissions that have timed out. In a stall they would all count as throughput.
+	if !isDelivered || !isCommitted && (t.submittedAt.IsZero() || now.Sub(t.openedAt) > maxCommitTime) {
 		return
 	}
 	w.deliveredAt = now

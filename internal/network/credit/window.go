@@ -50,6 +50,8 @@ type Window struct {
 	envelopeGap               time.Duration
 	// totalDemand is the sum of the clients' demanded costs.
 	totalDemand float64
+	// overdraftLimit is the max-min fair part of MaxCallCost by which each client may overdraw its grant.
+	overdraftLimit float64
 	// roundTripLimit is the least round trip that a saturated client states, or else maxRoundTrip.
 	roundTripLimit time.Duration
 	// undeclaredLoad is that of the clients that state no demand, and saturatedLoad that of the saturated ones among the others.
@@ -141,6 +143,20 @@ func (w *Window) divideCredits(now time.Time) {
 			group.clients[i].share = share / sharedCost
 		}
 	}
+	w.overdraftLimit = w.computeOverdraftLimit(now)
+}
+
+func (w *Window) computeOverdraftLimit(now time.Time) float64 {
+	var overdrafts []float64
+	for _, clients := range w.submitters {
+		for _, client := range clients {
+			if overdraft := client.computeOverdraft(now, client.openedCost-client.closedCost); overdraft > 0 {
+				overdrafts = append(overdrafts, overdraft)
+			}
+		}
+	}
+	level, _ := computeFairLevel(MaxCallCost, overdrafts)
+	return min(level, MaxCallCost)
 }
 
 // clientGroup is the clients of one submitter, with the demand of each for shared credits.
@@ -174,17 +190,22 @@ func (w *Window) countClients(now time.Time) {
 // divideFairly returns the max-min fair shares of total. What exceeds all demands is divided
 // equally, so the shares add up to total, and clients that start together cannot each take all of it.
 func divideFairly(total float64, demands []float64) []float64 {
-	level, remainder := math.Inf(1), total
-	for i, demand := range slices.Sorted(slices.Values(demands)) {
-		if equalShare := remainder / float64(len(demands)-i); demand > equalShare {
-			level, remainder = equalShare, 0
-			break
-		}
-		remainder -= demand
-	}
+	level, remainder := computeFairLevel(total, demands)
 	shares := make([]float64, len(demands))
 	for i, demand := range demands {
 		shares[i] = min(demand, level) + remainder/float64(len(demands))
 	}
 	return shares
+}
+
+// computeFairLevel returns the largest max-min fair share of total. It is infinite if total exceeds all demands, by remainder.
+func computeFairLevel(total float64, demands []float64) (level, remainder float64) {
+	remainder = total
+	for i, demand := range slices.Sorted(slices.Values(demands)) {
+		if equalShare := remainder / float64(len(demands)-i); demand > equalShare {
+			return equalShare, 0
+		}
+		remainder -= demand
+	}
+	return math.Inf(1), remainder
 }

@@ -119,7 +119,8 @@ func TestClientsThatStartTogetherShareOneWindow(t *testing.T) {
 }
 
 func TestOnlyAnOverdraftBesideASaturatedClientYields(t *testing.T) {
-	for _, signingTime := range []time.Duration{0, time.Second} {
+	// With a longer signing time, the other client would overdraw its own grant.
+	for _, signingTime := range []time.Duration{0, 500 * time.Millisecond} {
 		var w Window
 		other, flooder := w.AddClient("other"), w.AddClient("flooder")
 		now := runSubmissions(other, stageTimes{commit: 100 * time.Millisecond, signing: signingTime})
@@ -166,5 +167,47 @@ func TestOnlyAnExcessiveDemandAtAStarvedPartyLowersTheGrant(t *testing.T) {
 		if excessiveLimit < limit != (intake > 0) {
 			t.Errorf("an intake of %v gave %.0f credits, and %.0f for an excessive demand, expected fewer only with a wait for processors", intake, limit, excessiveLimit)
 		}
+	}
+}
+
+func TestClientsThatIgnoreTheirGrantsShareOneTolerance(t *testing.T) {
+	const clientCount, envelopeCount, requestCount = 40, 30, 500
+	var w Window
+	var tickets []*Ticket
+	for i := range clientCount {
+		client := w.AddClient(string(rune('A' + i)))
+		for range envelopeCount {
+			tickets = append(tickets, client.OpenTicket(startTime, requestCount, 150_000))
+		}
+	}
+	submittedCount := len(slices.DeleteFunc(tickets, func(ticket *Ticket) bool { return ticket.MustYield(startTime) }))
+	if maxCount := clientCount + (MaxCallCost+2*minWindow)/requestCount; submittedCount < clientCount || submittedCount > maxCount {
+		t.Errorf("%d envelopes need not yield, expected %d to %d", submittedCount, clientCount, maxCount)
+	}
+}
+
+func TestOldEnvelopesAreNoOverdraft(t *testing.T) {
+	var w Window
+	w.AddClient("flooder").OpenTicket(startTime, 10*MaxCallCost, 0)
+	client := w.AddClient("retrying")
+	old, fresh := client.OpenTicket(startTime, 2*MaxCallCost, 0), client.OpenTicket(startTime, 1, 1)
+	if !fresh.MustYield(startTime) || !client.IsOverdrawn(startTime) {
+		t.Fatal("the client does not overdraw its grant before its envelope is marked as old")
+	}
+	old.MarkOld()
+	if fresh.MustYield(startTime) || client.IsOverdrawn(startTime) {
+		t.Error("an old envelope counts as an overdraft")
+	}
+}
+
+func TestSubmissionsThatTimeOutAreNoThroughput(t *testing.T) {
+	client := new(Window).AddClient("backend")
+	stalled, end := client.OpenTicket(startTime, MaxCallCost, 0), startTime.Add(9*time.Second)
+	stalled.MarkSubmitted(startTime, 0)
+	yielded := client.OpenTicket(end.Add(-time.Second), MaxCallCost, 0)
+	stalled.Close(end, true)
+	yielded.Close(end, true)
+	if rate := client.throughput.getRate(end); rate != 0 {
+		t.Errorf("the rate is %.0f credits a second, expected 0", rate)
 	}
 }

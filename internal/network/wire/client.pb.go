@@ -598,9 +598,11 @@ type Grant struct {
 	// The time that the client adds between two envelopes that are not full, in microseconds.
 	EnvelopeGapUs uint32 `protobuf:"varint,2,opt,name=envelope_gap_us,json=envelopeGapUs,proto3" json:"envelope_gap_us,omitempty"`
 	// Whether the client's work meets a queue, so that more credits would not raise its rate.
-	Saturated     bool `protobuf:"varint,3,opt,name=saturated,proto3" json:"saturated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Saturated bool `protobuf:"varint,3,opt,name=saturated,proto3" json:"saturated,omitempty"`
+	// The cost in flight up to which the client may send large calls while it is not saturated.
+	BurstCreditCount uint32 `protobuf:"varint,4,opt,name=burst_credit_count,json=burstCreditCount,proto3" json:"burst_credit_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -652,6 +654,13 @@ func (x *Grant) GetSaturated() bool {
 		return x.Saturated
 	}
 	return false
+}
+
+func (x *Grant) GetBurstCreditCount() uint32 {
+	if x != nil {
+		return x.BurstCreditCount
+	}
+	return 0
 }
 
 // ClientLoad describes the submitters' open submissions.
@@ -1229,11 +1238,12 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"other_load\x18\x03 \x01(\v2\x16.custody.v1.ClientLoadR\totherLoad\x12'\n" +
 	"\x05grant\x18\x04 \x01(\v2\x11.custody.v1.GrantR\x05grant\x12'\n" +
-	"\x0ftakes_envelopes\x18\x05 \x01(\bR\x0etakesEnvelopes\"p\n" +
+	"\x0ftakes_envelopes\x18\x05 \x01(\bR\x0etakesEnvelopes\"\x9e\x01\n" +
 	"\x05Grant\x12!\n" +
 	"\fcredit_count\x18\x01 \x01(\rR\vcreditCount\x12&\n" +
 	"\x0fenvelope_gap_us\x18\x02 \x01(\rR\renvelopeGapUs\x12\x1c\n" +
-	"\tsaturated\x18\x03 \x01(\bR\tsaturated\"s\n" +
+	"\tsaturated\x18\x03 \x01(\bR\tsaturated\x12,\n" +
+	"\x12burst_credit_count\x18\x04 \x01(\rR\x10burstCreditCount\"s\n" +
 	"\n" +
 	"ClientLoad\x12!\n" +
 	"\fclient_count\x18\x01 \x01(\rR\vclientCount\x12#\n" +

@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/purlane/custody/internal/network/credit"
-	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -37,11 +36,21 @@ func (c *connection) openTicket(envelope *protocol.Envelope, responseByteCount u
 	return c.credits.OpenTicket(time.Now(), requestCount, len(envelope.Bytes)+min(int(responseByteCount), requestCount*maxResponseSize))
 }
 
-// yieldToOthers waits while running exceeds its client's grant and others lack capacity, unless
-// the peers get its envelope ordered. It fails if ctx ends meanwhile.
+// yieldToOthers waits while running exceeds its client's grant and others lack capacity. It ends the wait once a
+// peer has taken the envelope, which this party would otherwise fetch. It fails if ctx ends meanwhile.
 func (c *connection) yieldToOthers(ctx context.Context, running *submission, decided <-chan *decision) error {
-	for running.ticket != nil && len(decided) == 0 && running.ticket.MustYield(time.Now()) {
-		if wait.SleepFor(ctx, yieldInterval) != nil {
+	mustYield := func() bool { return running.ticket != nil && len(decided) == 0 && running.ticket.MustYield(time.Now()) }
+	if !mustYield() {
+		return nil
+	}
+	acknowledged, stopWatching := c.server.config.WatchEnvelope(running.envelope.Digest)
+	defer stopWatching()
+	for mustYield() {
+		select {
+		case <-acknowledged:
+			return nil
+		case <-time.After(yieldInterval):
+		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
 	}

@@ -19,21 +19,21 @@ func TestPongGrantsCreditsOnlyToASubmitter(t *testing.T) {
 	}
 }
 
-func TestEnvelopeBeyondTheGrantWaitsForEarlierOnesWhileOthersAreSaturated(t *testing.T) {
-	f := startFixture(t)
+// startYielding returns once a flooder's first admittedCount envelopes are submitted, and has checked that the others wait.
+func (f *fixture) startYielding(t *testing.T, envelopeCount uint64) (flooder client, admittedCount int) {
 	other := f.window.AddClient("other")
 	other.OpenTicket(time.Now(), 1, 1).MarkSubmitted(time.Now().Add(-time.Minute), 0)
 	// A sample from the future does not decay during the test.
 	other.OpenTicket(time.Now(), 1, 1).MarkSubmitted(time.Now().Add(time.Hour), time.Minute)
 	relaytest.WaitUntil(t, "the other client is saturated", func() bool { return f.window.GetStatus(time.Now()).SaturatedCount == 1 })
-	const requestCount, envelopeCount = 60, 12
+	const requestCount = 60
 	flooder, envelope := f.dialAs("backend"), f.buildRequests("backend", requestCount)
-	for id := range uint64(envelopeCount) {
+	for id := range envelopeCount {
 		submit := &wire.Submit{SubmissionId: id, Envelope: envelope.Bytes, ResponseByteCount: requestCount * maxResponseSize}
 		flooder.Send(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: submit}})
 	}
 	flooder.exchangePing()
-	admittedCount := 1 + int(credit.MaxCallCost/credit.ComputeCost(requestCount, len(envelope.Bytes)+requestCount*maxResponseSize))
+	admittedCount = 1 + int(credit.MaxCallCost/credit.ComputeCost(requestCount, len(envelope.Bytes)+requestCount*maxResponseSize))
 	for range admittedCount {
 		<-f.submitted
 	}
@@ -41,8 +41,23 @@ func TestEnvelopeBeyondTheGrantWaitsForEarlierOnesWhileOthersAreSaturated(t *tes
 	if extraCount := len(f.submitted); extraCount > 1 {
 		t.Fatalf("%d of %d envelopes were submitted, expected at most %d", admittedCount+extraCount, envelopeCount, admittedCount+1)
 	}
+	return flooder, admittedCount
+}
+
+func TestEnvelopeBeyondTheGrantWaitsForEarlierOnesWhileOthersAreSaturated(t *testing.T) {
+	const envelopeCount = 12
+	f := startFixture(t)
+	flooder, admittedCount := f.startYielding(t, envelopeCount)
 	for id := range uint64(admittedCount) {
 		flooder.Send(&wire.ClientRequest{Body: &wire.ClientRequest_Release{Release: id}})
 	}
+	relaytest.WaitUntil(t, "all envelopes are submitted", func() bool { return admittedCount+len(f.submitted) == envelopeCount })
+}
+
+func TestEnvelopeBeyondTheGrantIsSubmittedOnceAPeerHasIt(t *testing.T) {
+	const envelopeCount = 12
+	f := startFixture(t)
+	_, admittedCount := f.startYielding(t, envelopeCount)
+	close(f.acknowledged)
 	relaytest.WaitUntil(t, "all envelopes are submitted", func() bool { return admittedCount+len(f.submitted) == envelopeCount })
 }

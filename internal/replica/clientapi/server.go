@@ -62,9 +62,11 @@ type Config struct {
 	Relay    *relay.Relay
 	// Submit starts the ordering of an envelope, and does not wait for it. It returns
 	// nil for one that is held or applied already.
-	Submit     func(envelope *protocol.Envelope, reportOld func(positions []uint32)) (searchWait time.Duration, err error)
-	ReadEntry  func(index uint64) ([]byte, error)
-	IsCaughtUp func() bool
+	Submit func(envelope *protocol.Envelope, reportOld func(positions []uint32)) (searchWait time.Duration, err error)
+	// WatchEnvelope returns a channel that is closed once a peer has acknowledged the envelope.
+	WatchEnvelope func(protocol.Digest) (acknowledged <-chan struct{}, stopWatching func())
+	ReadEntry     func(index uint64) ([]byte, error)
+	IsCaughtUp    func() bool
 	// TakesEnvelopes is true from shortly before IsCaughtUp.
 	TakesEnvelopes func() bool
 	BuildReadiness func(clientKey ed25519.PublicKey) *wire.Readiness
@@ -87,6 +89,10 @@ type Server struct {
 	socketWarnings   rate.Sometimes
 	clientWarnings   rate.Sometimes
 	failures         *prometheus.CounterVec
+
+	// overdraftDecoding lets the clients that exceed their grants take one processor in all. With
+	// one for each connection, every step of consensus would wait behind all their envelopes.
+	overdraftDecoding sync.Mutex
 
 	mutex sync.Mutex // guards groups, the conns of each, and largeFrameSenders
 	// groups is indexed by submitter ID, by retiredKeyPrefix and a retired key, or by "" for all unknown keys.

@@ -36,15 +36,18 @@ type fixture struct {
 	isRecovering atomic.Bool
 	// submitted receives each envelope that the state admits.
 	submitted chan *protocol.Envelope
+	// acknowledged stands for the peers' acknowledgement of any envelope.
+	acknowledged chan struct{}
 }
 
 func startFixture(t *testing.T, edits ...func(*Server)) *fixture {
-	f := &fixture{t: t, log: relaytest.NewLog(t, 0), submitted: make(chan *protocol.Envelope, 128)}
+	f := &fixture{t: t, log: relaytest.NewLog(t, 0), submitted: make(chan *protocol.Envelope, 128), acknowledged: make(chan struct{})}
 	store := assert.RequireValue(storage.Open(t.TempDir(), relaytest.Logger, nil))
 	t.Cleanup(func() { _ = store.Close() })
 	machine := assert.RequireValue(state.New(f.log.Genesis, store, nil))
 	f.Server = NewServer(Config{
 		Machine: machine, Outcomes: NewOutcomes(), Relay: relay.New(f.log.NewRelayConfig()), ReadEntry: store.ReadEntry,
+		WatchEnvelope: func(protocol.Digest) (<-chan struct{}, func()) { return f.acknowledged, func() {} },
 		Submit: func(envelope *protocol.Envelope, _ func([]uint32)) (time.Duration, error) {
 			if err := machine.Admit(machine.Prepare(envelope)); err != nil {
 				return 0, fmt.Errorf("%w: %w", mempool.ErrNotAdmitted, err)

@@ -55,6 +55,10 @@ func (c *connection) parseFrame(frame []byte) (*protocol.Envelope, error) {
 		decodedSize, _ := protocol.GetDecodedSize(frame) // ParseFrame reports the error.
 		c.server.limitLargeFrameSenders(c, decodedSize)
 	}
+	if c.credits != nil && c.credits.IsOverdrawn(time.Now()) {
+		c.server.overdraftDecoding.Lock()
+		defer c.server.overdraftDecoding.Unlock()
+	}
 	envelope, err := protocol.ParseFrame(frame)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalidInput, err)
@@ -202,6 +206,9 @@ func (c *connection) submitEnvelope(running *submission) (*decision, error) {
 	config, envelope, startedAt := &c.server.config, running.envelope, time.Now()
 	searchWait, err := config.Submit(envelope, func(positions []uint32) {
 		running.isOld.Store(true)
+		if running.ticket != nil {
+			running.ticket.MarkOld()
+		}
 		c.conn.Send(&wire.ClientResponse{Body: &wire.ClientResponse_OldPositions{OldPositions: &wire.OldPositions{SubmissionId: running.id, Positions: positions}}})
 	})
 	if err == nil && running.ticket != nil {

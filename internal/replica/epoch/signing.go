@@ -40,7 +40,8 @@ func (e *Epoch) assembleSigning() {
 	})
 	e.clients = clientapi.NewServer(clientapi.Config{
 		Machine: e.config.Machine, Outcomes: e.config.Outcomes, Relay: e.relay, Submit: e.ordering.SubmitRequests, ReadEntry: e.readEntry,
-		IsCaughtUp: e.IsCaughtUp, TakesEnvelopes: e.ordering.TakesEnvelopes,
+		WatchEnvelope: e.ordering.WatchEnvelope,
+		IsCaughtUp:    e.IsCaughtUp, TakesEnvelopes: e.ordering.TakesEnvelopes,
 		BuildReadiness: func(key ed25519.PublicKey) *wire.Readiness {
 			readiness := e.config.Heartbeats.BuildReadiness(e.config.Machine, key)
 			readiness.BlockTimestampMs, readiness.LogKey = int64(e.chain.GetLastBlock().TimestampMS), e.getLogPublicKey()

@@ -104,7 +104,8 @@ type Host struct {
 	status          atomic.Pointer[consensus.Status]
 	isCatchUpEnding atomic.Bool
 
-	loop loopState
+	watchers envelopeWatchers
+	loop     loopState
 }
 
 // New restores the cores from the data directory, to continue after last, the

@@ -81,6 +81,7 @@ func (h *Host) HandleControl(peer protocol.PartyID, control *wire.Control) error
 	if len(message.Acknowledgements)+len(message.Absent) > 0 {
 		h.postEvent(func(time.Time) {
 			h.loop.pool.ReceiveAcknowledgements(peer, message.Acknowledgements)
+			h.watchers.notifyWatchers(message.Acknowledgements)
 			h.loop.pool.ReceiveAbsent(peer, message.Absent)
 		})
 	}

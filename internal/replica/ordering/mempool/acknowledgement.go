@@ -45,6 +45,12 @@ func (c *Core) ReceiveAcknowledgements(from protocol.PartyID, acknowledgements [
 	}
 }
 
+// IsAcknowledged reports whether any party has acknowledged or proposed an envelope that is not applied yet.
+func (c *Core) IsAcknowledged(digest protocol.Digest) bool {
+	target := c.entries[digest]
+	return target != nil && (target.acknowledged != 0 || target.isFinalized())
+}
+
 func (c *Core) addAcknowledgement(from protocol.PartyID, received Acknowledgement) *entry {
 	size := int(min(received.Size, protocol.MaxEnvelopeSize))
 	target := c.getEntry(received.Digest, size)

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"slices"
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
@@ -20,6 +21,8 @@ const (
 	// then timePerOldChunk for each chunk. That is 11 Mbit/s, so a party that was away fetches them within the return bound.
 	provisionalGracePeriods = 2
 	timePerOldChunk         = time.Millisecond
+	// The caller of an envelope with less than minAwaitedLifetime left is about to leave, since a call lasts 9 s.
+	minAwaitedLifetime = protocol.DefaultEnvelopeLifetime - 7*time.Second
 )
 
 // pacer waits for one old envelope at a time, because their chunks share the links. It serves the submitters in turn.
@@ -103,20 +106,29 @@ func (c *Core) advancePacer() {
 	}
 }
 
-// takeWaiting returns the oldest envelope of the account whose turn it is, or nil.
+// takeWaiting returns the next envelope of the account whose turn it is, or nil. That is the oldest one for which a
+// caller may still wait. In an overload the very oldest has none, and serving it first would leave all without an answer.
 func (c *Core) takeWaiting() *entry {
 	for p := &c.pacer; len(p.turns) > 0; {
 		owner := p.turns[0]
-		next := owner.waiting[0]
+		isAwaited := func(target *entry) bool {
+			return !c.isProvisional(target) || target.envelope.NotAfterMS >= c.clockMS+uint64(minAwaitedLifetime.Milliseconds())
+		}
+		isNeeded := func(target *entry) bool { return c.isProvisional(target) && target.envelope.NotAfterMS >= c.clockMS }
+		index := 0
+		if isNeeded(owner.waiting[0]) {
+			index = max(slices.IndexFunc(owner.waiting, isAwaited), 0)
+		}
+		next := owner.waiting[index]
+		copy(owner.waiting[1:], owner.waiting[:index])
 		owner.waiting = owner.waiting[1:]
-		isNeeded := c.isProvisional(next) && next.envelope.NotAfterMS >= c.clockMS
-		if isNeeded || len(owner.waiting) == 0 {
+		if isNeeded(next) || len(owner.waiting) == 0 {
 			p.turns = p.turns[1:]
 		}
-		if isNeeded && len(owner.waiting) > 0 {
+		if isNeeded(next) && len(owner.waiting) > 0 {
 			p.turns = append(p.turns, owner)
 		}
-		if isNeeded {
+		if isNeeded(next) {
 			return next
 		}
 	}
