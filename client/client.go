@@ -132,8 +132,9 @@ func (c *Client) Sign(ctx context.Context, request Request) (*receipt.Receipt, e
 // SignBatch signs 1 to MaxBatchSize requests and returns their results in the
 // same order. Requests with the same ID take effect in that order; the log order
 // of the others is unspecified. An error, which is an *Error, means that the
-// call sent nothing. If ctx ends after sending, the unanswered requests have
-// results with CodeUnavailable. SignBatch does not retain requests.
+// call sent nothing. Otherwise a request that was sent and not answered in time has
+// CodeUnavailable, and one that was not sent has CodeOverloaded. Repeat only the
+// requests whose errors are retryable. SignBatch does not retain requests.
 func (c *Client) SignBatch(ctx context.Context, requests []Request) ([]Result, error) {
 	if err := checkBatchSize("requests", len(requests)); err != nil {
 		return nil, err

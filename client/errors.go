@@ -42,7 +42,8 @@ const (
 	CodeUnknownRoute Code = "unknown_route"
 	// CodeRequestTimeout means that the body did not reach a gateway in time. Nothing was sent.
 	CodeRequestTimeout Code = "request_timeout"
-	// CodeOverloaded means that the call sent nothing to any party. Retry later.
+	// CodeOverloaded means that the call sent nothing to any party or, as one result of a
+	// batch, that it did not send that request. Retry later.
 	CodeOverloaded Code = "overloaded"
 	// CodeUnavailable means that the outcome is unknown. Retry with the same
 	// request ID, key and message.

@@ -439,3 +439,19 @@ func TestLateInvalidShareIsBlamed(t *testing.T) {
 		})
 	}
 }
+
+func TestMessageBesideACancellationIsRejectedAndBlamed(t *testing.T) {
+	c := startCluster(t)
+	var paddedCount atomic.Int32
+	c.setBehavior(protocol.AllParties, rewriteProofs(func(result *wire.JobResult) {
+		if len(result.Messages) == 1 && paddedCount.Add(1) == 1 {
+			result.Messages[0] = make([]byte, 3<<20)
+		}
+	}))
+	if result, err := c.client.Cancel(t.Context(), "a", testKeyID); err != nil || result.Cancellation == nil {
+		t.Fatalf("got %+v and %v, expected a cancellation", result, err)
+	}
+	if count := c.readMetric("custody_coordinator_faults_total", "invalid_share"); count != 1 {
+		t.Errorf("%v results are blamed, expected the padded one", count)
+	}
+}

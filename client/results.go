@@ -31,6 +31,9 @@ func convertError(err error) *Error {
 	if ended, ok := errors.AsType[*sdk.ContextError](err); ok {
 		return newUnknownOutcomeError(ended.Cause)
 	}
+	if errors.Is(err, sdk.ErrNotSent) {
+		return &Error{Code: CodeOverloaded, Detail: notSentDetail}
+	}
 	if refusal, ok := errors.AsType[*sdk.RefusalError](err); ok && refusalCodes[refusal.Code] != "" {
 		code := refusalCodes[refusal.Code]
 		if code == CodeLimitExceeded && refusal.Cause == wire.Refusal_CAUSE_APPROVAL_REQUIRED {
@@ -64,5 +67,8 @@ func convertUnsentError(err error) *Error {
 	return Errorf(CodeUnavailable, "%w; this call sent nothing", err)
 }
 
-// overloadedDetail is formatted once, because most calls can get it under overload.
-var overloadedDetail = sdk.ErrOverloaded.Error() + "; this call sent nothing"
+// These details are formatted once, because most requests can get them under overload.
+var (
+	overloadedDetail = sdk.ErrOverloaded.Error() + "; this call sent nothing"
+	notSentDetail    = sdk.ErrNotSent.Error() + "; this call did not send it"
+)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -83,7 +84,8 @@ func TestFreshRequestsDoNotWaitForTheArchive(t *testing.T) {
 }
 
 func TestRefusalAfterASplitWaitsForTheFirstEnvelope(t *testing.T) {
-	c := startCluster(t)
+	// The wait lasts for a ninth of the timeout.
+	c := startClusterWithTimeout(t, 9*CallTimeout)
 	c.isArchiveDown.Store(true)
 	requests := []Request{newRequest(oldPrefix + "1"), newRequest("fresh"), {RequestID: "early", KeyID: testPrefix + "1", Message: []byte("payout")}, {RequestID: "refused", KeyID: frozenKeyID, Message: []byte("payout")}}
 	waitForResults := c.startBatch(requests...)
@@ -118,4 +120,69 @@ func TestOldRequestsWaitOutsideTheGrant(t *testing.T) {
 		t.Errorf("the parties have applied %d envelopes, expected only the first, which has no fresh request", count)
 	}
 	c.requireNoLoad()
+}
+
+// The first request with the ID is old only because of the payout that it replaces.
+func TestSplitKeepsTheOrderOfRequestsWithOneID(t *testing.T) {
+	c := startClusterWithTimeout(t, time.Minute)
+	c.isArchiveDown.Store(true)
+	c.setBehavior(protocol.AllParties, func(response *wire.ClientResponse) bool {
+		if report := response.GetOldPositions(); report != nil {
+			report.Positions = []uint32{0, 1}
+		}
+		return true
+	})
+	requests := []Request{newRequest(oldPrefix + "1"), newRequest("repeated"), {RequestID: "repeated", KeyID: testKeyID, Message: []byte("other")}, newRequest("fresh")}
+	waitForResults := c.startBatch(requests...)
+	waitUntil(t, "the fresh part is applied", func() bool { return c.isLogged("fresh") })
+	c.isArchiveDown.Store(false)
+	results := waitForResults()
+	c.requireReceipt(requests[1], results[1])
+	requireCode(t, results[2].Err, CodeRequestIDConflict)
+}
+
+func TestExcessOfOldRequestsTakesNoCreditsFromNewOnes(t *testing.T) {
+	c := startClusterWithTimeout(t, time.Minute)
+	c.isArchiveDown.Store(true)
+	requests := newLargeBatch(3000)
+	for i := range requests {
+		requests[i].RequestID = oldPrefix + requests[i].RequestID
+	}
+	waitForResults := c.startBatch(requests...)
+	waitUntil(t, "the batch is started", func() bool { return c.readMetric("custody_client_split_envelopes_total") > 0 })
+	waitUntil(t, "the batch is sent", func() bool { return c.readMetric("custody_client_waiting_requests") == 0 })
+	c.requireNoLoad()
+	c.requireReceipt(newRequest("fresh"), c.signRequest(newRequest("fresh")))
+	c.isArchiveDown.Store(false)
+	counts := map[Code]int{}
+	for _, result := range waitForResults() {
+		counts[result.Err.Code]++
+	}
+	if len(counts) != 2 || counts[CodeUnknownKey] == 0 || counts[CodeUnavailable] == 0 {
+		t.Errorf("the codes are %v, expected the parties' answer to the requests that waited, and unavailable for the others", counts)
+	}
+}
+
+// The batcher's gap merges the two calls, or else the test repeats them. The archive never answers.
+func TestRefusalBesideAnotherCallersOldRetryIsUnavailableEarly(t *testing.T) {
+	const callTimeout = 18 * time.Second
+	c := startClusterWithTimeout(t, callTimeout)
+	c.isArchiveDown.Store(true)
+	c.setBehavior(protocol.AllParties, func(response *wire.ClientResponse) bool {
+		if pong := response.GetPong(); pong != nil {
+			pong.Grant = &wire.Grant{CreditCount: 8000, EnvelopeGapUs: 300_000}
+		}
+		return true
+	})
+	var result Result
+	for range 20 {
+		c.startBatch(newRequest(oldPrefix + "1"))
+		if result = c.signRequest(Request{RequestID: "refused", KeyID: frozenKeyID, Message: []byte("payout")}); result.Err.Code != CodeForbidden {
+			break
+		}
+	}
+	requireCode(t, result.Err, CodeUnavailable)
+	if !strings.Contains(result.Err.Detail, "can still log it") {
+		t.Errorf("the detail is %q, expected the end of the short wait, not that of the call", result.Err.Detail)
+	}
 }

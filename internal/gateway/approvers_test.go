@@ -35,7 +35,8 @@ const (
 // quorumSigner needs quorum approvals for each request ID that starts with new.
 type quorumSigner struct {
 	echoSigner
-	quorum, callCount, failingCall int
+	// The call with the number unsentCall sends no request, although it returns results.
+	quorum, callCount, failingCall, unsentCall int
 }
 
 func (s *quorumSigner) SignBatch(ctx context.Context, requests []client.Request) ([]client.Result, error) {
@@ -47,6 +48,9 @@ func (s *quorumSigner) SignBatch(ctx context.Context, requests []client.Request)
 		covering := slices.DeleteFunc(slices.Clone(request.Approvals), func(a *client.Approval) bool { return !a.CoversMessage(request.Message) })
 		if strings.HasPrefix(request.RequestID, "new") && len(covering) < s.quorum {
 			results[i] = client.Result{Err: client.Errorf(client.CodeApprovalRequired, "max-amount")}
+		}
+		if s.callCount == s.unsentCall {
+			results[i] = client.Result{Err: client.Errorf(client.CodeOverloaded, "this call did not send it")}
 		}
 	}
 	return results, err
@@ -118,6 +122,7 @@ func TestOnlyThePartiesRefuseAPayout(t *testing.T) {
 		"logged, service refuses":    {logged, "refuses", 1, quorumSigner{quorum: 1}, neverReached, "", 1},
 		"logged, service hangs":      {logged, "hangs", 1, quorumSigner{quorum: 1}, 20 * time.Millisecond, "", 1},
 		"second round is overloaded": {small, "approves", 1, quorumSigner{quorum: 1, failingCall: 2}, neverReached, "unavailable", 2},
+		"second round is cut off":    {small, "approves", 1, quorumSigner{quorum: 1, unsentCall: 2}, neverReached, "unavailable", 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			table, _ := startServices(t, c.quorum, c.timeout, strings.Fields(c.services)...)

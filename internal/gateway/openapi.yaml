@@ -104,7 +104,9 @@ paths:
       summary: Log and sign up to 15,000 requests
       description: >-
         An error that concerns one request fails only that request. Requests with
-        the same ID take effect in request order.
+        the same ID take effect in request order. A busy cluster takes only the
+        first requests of a large batch in time. The others were not sent, and get
+        `overloaded` as their own results. Repeat only the requests without an answer.
       requestBody:
         required: true
         content:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/network/credit"
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -68,6 +69,8 @@ type verdict int
 const (
 	verdictAdmitted verdict = iota + 1
 	verdictOverloaded
+	// verdictCutOff means that a large call has no time left to send its other items.
+	verdictCutOff
 	// verdictExpired means that the call has waited for admission.maxWait.
 	verdictExpired
 )
@@ -79,6 +82,8 @@ type waitQueue struct {
 	load, inFlight load
 	// largeCalls holds the waiters that exceed baseEnvelopeLoad, so maxWaitingLoad allows about 500.
 	largeCalls []*call
+	// started holds the large calls of which only a part is admitted, in the order of their turns. They are no waiters.
+	started []*call
 	// excess is the cost by which arrivals have exceeded answers while there was no spare capacity. The
 	// rest of the queue is the backlog of a stall, or waits for the grant to grow.
 	excess float64
@@ -90,7 +95,8 @@ type waitQueue struct {
 	hasExpiredCall bool
 }
 
-// admission bounds the work in flight to the parties' grant, and queues the other calls.
+// admission bounds the work in flight to the parties' grant, and queues the other calls. A large call
+// is admitted one envelope at a time, which large_calls.go describes.
 //
 // The oldest call goes first, and waits for as long as its caller does, unless the queue
 // grows although the parties are saturated. Then the newest goes first, so that admitted calls have hardly
@@ -129,6 +135,9 @@ func (a *admission) getWaiting() (total load) {
 	for class := range classCount {
 		total = total.addLoad(a.queues[class].load)
 	}
+	for _, started := range a.queues[classLargeWrite].started {
+		total = total.addLoad(started.getUnadmittedLoad())
+	}
 	return total
 }
 
@@ -137,10 +146,13 @@ func (a *admission) getSpentCredits() float64 {
 	return a.getInFlight().getCost() + float64(a.envelopeCount*credit.EnvelopeCost)
 }
 
-// hasRoom ignores the size of the next call, so that a large one is never refused for its own size.
-func (a *admission) hasRoom(now time.Time, class callClass) bool {
+// hasRoom ignores the size of the next call, so that none is refused for its own size.
+func (a *admission) hasRoom(now time.Time, class callClass) bool { return a.getRoom(now, class) > 0 }
+
+// getRoom returns the credits that class may still take. They are negative after a call that exceeded them.
+func (a *admission) getRoom(now time.Time, class callClass) float64 {
 	if a.grant.Limit == 0 || a.getInFlight().byteCount >= maxInFlightBytes || class == classRead && a.hasMessageBacklog {
-		return false
+		return 0
 	}
 	queue, fractions := &a.queues[class], grantFractions[class]
 	totalLimit, reservedLimit := fractions.total*a.grant.Limit, fractions.reserved*a.grant.Limit
@@ -150,16 +162,16 @@ func (a *admission) hasRoom(now time.Time, class callClass) bool {
 	if !a.lacksCapacity(now, class) && !a.isOverloaded(now, queue) {
 		totalLimit = max(totalLimit, a.getSpareLimit(class))
 	}
-	return a.getSpentCredits() < totalLimit || queue.inFlight.getCost() < reservedLimit
+	return max(totalLimit-a.getSpentCredits(), reservedLimit-queue.inFlight.getCost())
 }
 
 // getSpareLimit returns the cost in flight up to which class is admitted while there is spare capacity.
-// The large calls of a file may together take as much as a single call could. Reads may take most of the grant
+// Reads may take most of the grant
 // unless writes need it: the grant follows the client's throughput, and hardly grows while half of it is unused.
 func (a *admission) getSpareLimit(class callClass) float64 {
 	switch class {
 	case classLargeWrite:
-		return credit.MaxCallCost
+		return a.getBurstLimit()
 	case classRead:
 		return a.grant.Limit - writeHeadroomFactor*a.getInFlight().subtractLoad(a.queues[classRead].inFlight).getCost()
 	default:
@@ -182,6 +194,11 @@ func (a *admission) isBacklogged(now time.Time) bool {
 	})
 }
 
+// isAnswering reports whether the cluster has answered within the promised latency, so that calls wait only for earlier ones.
+func (a *admission) isAnswering(now time.Time) bool {
+	return a.grant.Limit > 0 && now.Sub(a.answeredAt) < health.ResponseTimeout
+}
+
 // isExcessive returns the field of credit.Demand.
 func (a *admission) isExcessive() bool {
 	return a.grant.Limit > 0 && a.arrivalCost > excessiveFactor*a.grant.Limit
@@ -190,6 +207,7 @@ func (a *admission) isExcessive() bool {
 func (a *admission) admitCall(admitted *call) {
 	queue := &a.queues[admitted.getClass()]
 	queue.inFlight = queue.inFlight.addLoad(admitted.load)
+	admitted.envelopes, admitted.items = [][]item{admitted.items}, nil
 	a.recordVerdict(admitted, verdictAdmitted)
 }
 
@@ -204,7 +222,7 @@ func (a *admission) recordVerdict(decided *call, given verdict) {
 func (a *admission) enqueueCall(now time.Time, arrived *call) {
 	class := arrived.getClass()
 	queue := &a.queues[class]
-	if queue.waiters.Len() == 0 && a.hasRoom(now, class) {
+	if class != classLargeWrite && queue.waiters.Len() == 0 && a.hasRoom(now, class) {
 		a.admitCall(arrived)
 		return
 	}
@@ -221,12 +239,13 @@ func (a *admission) enqueueCall(now time.Time, arrived *call) {
 	}
 }
 
-// withdrawCall removes a call from its queue, if it waits.
+// withdrawCall removes a call from its queue, if it waits or is started.
 func (a *admission) withdrawCall(removed *call) {
+	queue := &a.queues[removed.getClass()]
 	if removed.element == nil {
+		queue.started = slices.DeleteFunc(queue.started, func(started *call) bool { return started == removed })
 		return
 	}
-	queue := &a.queues[removed.getClass()]
 	queue.waiters.Remove(removed.element)
 	removed.element = nil
 	if removed.getClass() == classLargeWrite {
@@ -275,7 +294,11 @@ func (a *admission) isOverloaded(now time.Time, queue *waitQueue) bool {
 func (a *admission) decideCalls(now time.Time) (decided []*call) {
 	for class := range classCount {
 		a.measureGrowth(now, class)
-		a.admitWaiters(now, class)
+		if class == classLargeWrite {
+			a.admitLargeCalls(now)
+		} else {
+			a.admitWaiters(now, class)
+		}
 		a.refuseWaiters(now, &a.queues[class])
 	}
 	a.arrivalCost *= math.Exp(-now.Sub(a.decidedAt).Seconds() / arrivalDecayTime.Seconds())
@@ -288,6 +311,7 @@ func (a *admission) listWaiting() (calls []*call) {
 		for element := a.queues[class].waiters.Front(); element != nil; element = element.Next() {
 			calls = append(calls, element.Value.(*call))
 		}
+		calls = append(calls, a.queues[class].started...)
 	}
 	return calls
 }
@@ -296,13 +320,17 @@ func (a *admission) listWaiting() (calls []*call) {
 func (a *admission) admitWaiters(now time.Time, class callClass) {
 	queue, firstIndex := &a.queues[class], len(a.decided)
 	for queue.waiters.Len() > 0 && a.hasRoom(now, class) {
-		next := queue.waiters.Front()
-		if a.isGrowing(queue) || a.isOverloaded(now, queue) || queue.hasExpiredCall {
-			next = queue.waiters.Back()
-		}
-		a.admitCall(next.Value.(*call))
+		a.admitCall(a.selectWaiter(now, queue))
 	}
 	slices.SortStableFunc(a.decided[firstIndex:], func(x, y *call) int { return x.arrivedAt.Compare(y.arrivedAt) })
+}
+
+// selectWaiter returns the next call to admit from a queue that has waiters.
+func (a *admission) selectWaiter(now time.Time, queue *waitQueue) *call {
+	if a.isGrowing(queue) || a.isOverloaded(now, queue) || queue.hasExpiredCall {
+		return queue.waiters.Back().Value.(*call)
+	}
+	return queue.waiters.Front().Value.(*call)
 }
 
 // refuseWaiters enforces maxOverloadWait, maxWait and maxWaitingLoad.
@@ -313,6 +341,8 @@ func (a *admission) refuseWaiters(now time.Time, queue *waitQueue) {
 		switch age := now.Sub(oldest.arrivedAt); {
 		case isOverloaded && age > maxOverloadWait:
 			queue.overloadedAt = now
+			a.recordVerdict(oldest, verdictOverloaded)
+		case age > a.maxWait && oldest.getClass() == classLargeWrite && a.isAnswering(now):
 			a.recordVerdict(oldest, verdictOverloaded)
 		case age > a.maxWait:
 			queue.hasExpiredCall = true

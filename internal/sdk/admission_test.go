@@ -151,8 +151,10 @@ func TestWaitersAreBounded(t *testing.T) {
 func TestInFlightBytesAreBoundedInALargeGrant(t *testing.T) {
 	a := admission{grant: credit.Grant{Limit: 1e9}}
 	isAdmitted := func(byteCount int) bool {
-		arrived := &call{kind: protocol.KindRequests, load: load{requestCount: 1, byteCount: byteCount}}
+		size := load{requestCount: 1, byteCount: byteCount}
+		arrived := &call{kind: protocol.KindRequests, load: size, items: []item{{load: size}}}
 		a.enqueueCall(time.Time{}, arrived)
+		a.decideCalls(time.Time{})
 		return arrived.verdict == verdictAdmitted
 	}
 	if !isAdmitted(maxInFlightBytes-1) || !isAdmitted(1) || isAdmitted(1) {
@@ -270,12 +272,18 @@ func TestLookupsOnASlowLinkDisplaceNoPayout(t *testing.T) {
 	requireNoRefusal(t, m, 2*time.Second-1)
 }
 
-func TestIdleClientAdmitsTheLargestBatchAfterOverload(t *testing.T) {
+func TestIdleClientStartsTheLargestBatchAfterOverload(t *testing.T) {
 	m := newQueueModel(1)
 	m.runWrites(10*time.Second, 5000, 1000)
 	m.runWrites(2*time.Second, 0, 1000)
-	if !m.isAdmittedAtOnce(load{requestCount: 15000, byteCount: 64 << 20}) {
-		t.Errorf("the batch has to wait with %+v in flight", m.clients[0].admission.getInFlight())
+	m.takeResults()
+	m.isAdmittedAtOnce(load{requestCount: 15000, byteCount: 64 << 20})
+	if inFlight := m.clients[0].admission.getInFlight(); inFlight.requestCount == 0 {
+		t.Error("no part of the batch is admitted at once")
+	}
+	m.runLoad(7*time.Second, 5000)
+	if count := m.getResults(classLargeWrite).totalAnswerCount; count != 15000 {
+		t.Errorf("got %d answers, expected the whole batch", count)
 	}
 }
 

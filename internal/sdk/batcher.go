@@ -67,10 +67,12 @@ type batcher struct {
 	jitter float64
 }
 
-// addCall lets a call that fits one envelope share it with other calls.
+// addCall takes the admitted items of added. It lets a call that fits one envelope share it with other calls.
 func (b *batcher) addCall(now time.Time, added *call, grant credit.Grant) {
+	envelopes := added.envelopes
+	added.envelopes = nil
 	if added.getClass() == classLargeWrite || added.kind == protocol.KindAllowances {
-		for _, items := range added.envelopes {
+		for _, items := range envelopes {
 			b.completeEnvelope(now, items, 1)
 		}
 		return
@@ -78,7 +80,7 @@ func (b *batcher) addCall(now time.Time, added *call, grant credit.Grant) {
 	if len(b.pending) > 0 && b.pendingLoad.addLoad(added.load).exceedsLimit(computeTargetLoad(grant)) {
 		b.completePending(now)
 	}
-	b.pending, b.pendingLoad = append(b.pending, added.envelopes[0]...), b.pendingLoad.addLoad(added.load)
+	b.pending, b.pendingLoad = append(b.pending, envelopes[0]...), b.pendingLoad.addLoad(added.load)
 	b.pendingCallCount, b.lastAddedAt = b.pendingCallCount+1, now
 }
 

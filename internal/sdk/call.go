@@ -22,22 +22,27 @@ type call struct {
 	ctx       context.Context
 	kind      protocol.EnvelopeKind
 	arrivedAt time.Time
-	load      load
-	// envelopes divides the items. The items of a call that has one may share it with
-	// those of other calls.
-	envelopes [][]item
+	// A large call admits no further part after sendDeadline.
+	sendDeadline time.Time
+	load         load
 	// done is closed when the call is refused, or when openCount falls to 0.
 	done chan struct{}
 
-	// The dispatcher owns the next two fields. element is nil unless the call waits for admission.
+	// The dispatcher owns the next five fields. element is nil unless the call waits for admission.
 	element *list.Element
 	verdict verdict
+	// items holds those that are not admitted yet, and envelopes the admitted ones until a batcher has them.
+	// The items of a call that is not large may share their envelope with those of other calls.
+	items     []item
+	envelopes [][]item
+	// admittedLoad is that of the admitted parts of a large call.
+	admittedLoad load
 
 	mutex sync.Mutex // guards the fields below
 	// isSent is set before the first envelope is encoded.
 	isSent  bool
 	refusal error
-	// results is nil once the call is refused or its caller has left.
+	// results is nil once the call is refused or its caller has left. A request has ErrNotSent until it is sent.
 	results   []Result
 	openCount int
 }
@@ -51,13 +56,15 @@ type item struct {
 	position int
 	// load is what admission reserved. A lookup gets its key and message later.
 	load load
+	// continuesGroup means that the call's previous item has the same request ID.
+	continuesGroup bool
 	// hasOmittedApprovals is set by removeUselessApprovals.
 	hasOmittedApprovals bool
 }
 
 // RunCall gets requests ordered in envelopes of kind, and returns their results in
 // the same order. Requests with the same ID take effect in that order. An error means
-// that the call sent nothing. RunCall does not retain requests.
+// that the call sent nothing. A call that sent only some requests gives the others ErrNotSent. RunCall does not retain requests.
 func (e *Engine) RunCall(ctx context.Context, kind protocol.EnvelopeKind, requests []Request) ([]Result, error) {
 	if ctx.Err() != nil {
 		return nil, &ContextError{context.Cause(ctx)}
@@ -67,48 +74,60 @@ func (e *Engine) RunCall(ctx context.Context, kind protocol.EnvelopeKind, reques
 	defer timeout.Stop()
 	results, positions := make([]Result, len(requests)), make([]int, len(requests))
 	for i := range positions {
-		positions[i] = i
+		positions[i], results[i].Err = i, ErrNotSent
 	}
 	groupByRequestID(requests, positions)
 	for isFirst := true; len(positions) > 0; isFirst = false {
-		var envelopes [][]int
-		envelopes, positions = splitPositions(requests, positions, computeTargetLoad(e.dispatcher.cluster.Load().grant))
-		c := &call{ctx: ctx, kind: kind, arrivedAt: arrivedAt, done: make(chan struct{}), results: results}
-		c.copyRequests(requests, envelopes, e.messages.estimateResponseSize(kind))
+		var kept []int
+		kept, positions = deferPositions(requests, positions)
+		c := &call{ctx: ctx, kind: kind, arrivedAt: arrivedAt, sendDeadline: e.computeSendDeadline(ctx, arrivedAt), done: make(chan struct{}), results: results}
+		c.copyRequests(requests, kept, e.messages.estimateResponseSize(kind))
 		isSent, err := e.waitForCall(c, timeout.C)
 		if !isSent && isFirst {
 			return nil, err
 		}
-		if err == nil && len(positions) > 0 {
-			// A deferred request could overtake one whose outcome is unknown.
-			err = findUnknownOutcome(results)
-		}
 		if err != nil {
 			fillResults(results, err)
+			break
+		}
+		// A deferred request could overtake one that is undecided.
+		if len(positions) > 0 && slices.ContainsFunc(kept, func(position int) bool { return !results[position].isDecided() }) {
 			break
 		}
 	}
 	return results, nil
 }
 
-// copyRequests makes items of the requests at the positions of each of envelopes.
+// computeSendDeadline leaves signingAllowance for the last part of a call, or the same fraction of an earlier deadline of ctx.
+func (e *Engine) computeSendDeadline(ctx context.Context, arrivedAt time.Time) time.Time {
+	timeout := e.config.CallTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, deadline.Sub(arrivedAt))
+	}
+	return arrivedAt.Add(time.Duration(float64(timeout) * (1 - float64(signingAllowance)/float64(e.config.CallTimeout))))
+}
+
+// copyRequests makes items of the requests at the grouped positions.
 // responseSize is the number of bytes that each is charged for its response.
-func (c *call) copyRequests(requests []Request, envelopes [][]int, responseSize int) {
-	c.envelopes = make([][]item, len(envelopes))
-	for k, positions := range envelopes {
-		messageSize := 0
-		for _, position := range positions {
-			messageSize += len(requests[position].Message)
+func (c *call) copyRequests(requests []Request, positions []int, responseSize int) {
+	remainingSize := 0
+	for _, position := range positions {
+		remainingSize += len(requests[position].Message)
+	}
+	c.items = make([]item, len(positions))
+	var messages []byte
+	var previousID string
+	for i, position := range positions {
+		request := &requests[position]
+		if cap(messages)-len(messages) < len(request.Message) {
+			// A receipt retains the buffer of its message, so none is larger than an envelope.
+			messages = make([]byte, 0, min(remainingSize, baseEnvelopeLoad.byteCount))
 		}
-		items, messages := make([]item, len(positions)), make([]byte, 0, messageSize)
-		for i, position := range positions {
-			offset := len(messages)
-			messages = append(messages, requests[position].Message...)
-			items[i] = item{Request: requests[position], call: c, position: position, load: requests[position].getLoad()}
-			items[i].Message, items[i].load.responseByteCount = slices.Clip(messages[offset:]), responseSize
-			c.load = c.load.addLoad(items[i].load)
-		}
-		c.envelopes[k] = items
+		offset, id := len(messages), request.getCanonicalID()
+		messages, remainingSize = append(messages, request.Message...), remainingSize-len(request.Message)
+		c.items[i] = item{Request: *request, call: c, position: position, load: request.getLoad(), continuesGroup: i > 0 && id == previousID}
+		c.items[i].Message, c.items[i].load.responseByteCount = slices.Clip(messages[offset:]), responseSize
+		c.load, previousID = c.load.addLoad(c.items[i].load), id
 	}
 	c.openCount = c.load.requestCount
 }
@@ -135,13 +154,14 @@ func (e *Engine) waitForCall(c *call, timeout <-chan time.Time) (isSent bool, er
 	c.results = nil
 	if c.isSent {
 		e.submissions.hasAbandonedCall.Store(true)
-	} else {
+	}
+	if !c.isSent || c.getClass() == classLargeWrite {
 		e.dispatcher.withdrawn.pushCall(c)
 	}
 	return c.isSent, err
 }
 
-// refuseCall ends a call that has sent nothing.
+// refuseCall ends a call that has unsent items. cause becomes the result of the sent ones that have none.
 func (c *call) refuseCall(cause error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -151,13 +171,33 @@ func (c *call) refuseCall(cause error) {
 	}
 }
 
-// markSent reports whether the caller still waits, and so whether an item may be sent.
-func (c *call) markSent() bool {
+// dropUnadmitted lets a started call end without the items that are not admitted.
+func (c *call) dropUnadmitted() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	isAwaited := c.results != nil && c.ctx.Err() == nil
-	c.isSent = c.isSent || isAwaited
-	return isAwaited
+	if c.results != nil {
+		c.closeItems(len(c.items))
+	}
+}
+
+// closeItems requires the mutex.
+func (c *call) closeItems(itemCount int) {
+	c.openCount -= itemCount
+	if c.openCount == 0 {
+		close(c.done)
+	}
+}
+
+// markSent reports whether the caller still waits, and so whether the item may be sent.
+func (i *item) markSent() bool {
+	c := i.call
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.results == nil || c.ctx.Err() != nil {
+		return false
+	}
+	c.isSent, c.results[i.position] = true, Result{}
+	return true
 }
 
 // hasLeft reports whether the caller has returned without all results.
@@ -175,10 +215,7 @@ func (i *item) deliverResult(result Result) {
 		return
 	}
 	c.results[i.position] = i.checkOmittedApprovals(result)
-	c.openCount--
-	if c.openCount == 0 {
-		close(c.done)
-	}
+	c.closeItems(1)
 }
 
 // fillResults gives the requests that have no result an unknown outcome.
@@ -190,14 +227,10 @@ func fillResults(results []Result, cause error) {
 	}
 }
 
-// findUnknownOutcome returns the first error that leaves an outcome unknown, if any.
-func findUnknownOutcome(results []Result) error {
-	for _, result := range results {
-		if _, isRefusal := errors.AsType[*RefusalError](result.Err); result.Err != nil && !isRefusal {
-			return result.Err
-		}
-	}
-	return nil
+// isDecided reports whether the result of a request is a receipt or a refusal.
+func (r *Result) isDecided() bool {
+	_, isRefusal := errors.AsType[*RefusalError](r.Err)
+	return r.Err == nil || isRefusal
 }
 
 func (e *Engine) describeTimeout() error {

@@ -192,6 +192,8 @@ func (d *dispatcher) admitCalls(now time.Time) {
 			d.batchers[decided.kind].addCall(now, decided, d.admission.grant)
 		case verdictOverloaded:
 			decided.refuseCall(ErrOverloaded)
+		case verdictCutOff:
+			decided.dropUnadmitted()
 		case verdictExpired:
 			if timeoutErr == nil {
 				timeoutErr = d.describeExpiry()

@@ -18,8 +18,8 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
-// maxUnorderedBytes bounds the envelopes that are sent and not yet ordered, below a
-// replica's quota for one submitter.
+// maxUnorderedBytes bounds the envelopes of one class that are sent and not yet ordered, below a
+// replica's quota for one submitter. Each class has its own, so that no small call waits behind a large one.
 const maxUnorderedBytes = 16 << 20
 
 // ErrClosed is the cause of a call that ended because the Engine was closed.
@@ -49,7 +49,7 @@ type Engine struct {
 	metrics   *metrics
 
 	dispatcher     *dispatcher
-	unorderedBytes *semaphore.Weighted
+	unorderedBytes [classCount]*semaphore.Weighted
 	oldCost        *semaphore.Weighted
 	messages       *messageBudget
 	allowances     allowanceQueries
@@ -71,15 +71,17 @@ func New(config Config) (*Engine, error) {
 	}
 	registry := prometheus.NewRegistry()
 	e := &Engine{
-		config:         config,
-		clusterID:      config.Genesis.ClusterID(),
-		identity:       identity,
-		metrics:        newMetrics(registry),
-		unorderedBytes: semaphore.NewWeighted(maxUnorderedBytes),
-		oldCost:        semaphore.NewWeighted(maxOldCost),
-		messages:       newMessageBudget(),
-		allowances:     allowanceQueries{slots: semaphore.NewWeighted(maxAllowanceQueries), waiting: make(map[string]*allowanceQuery)},
-		submissions:    submissionTable{activity: make(chan struct{}, 1), byID: make(map[uint64]*submission)},
+		config:      config,
+		clusterID:   config.Genesis.ClusterID(),
+		identity:    identity,
+		metrics:     newMetrics(registry),
+		oldCost:     semaphore.NewWeighted(maxOldCost),
+		messages:    newMessageBudget(),
+		allowances:  allowanceQueries{slots: semaphore.NewWeighted(maxAllowanceQueries), waiting: make(map[string]*allowanceQuery)},
+		submissions: submissionTable{activity: make(chan struct{}, 1), byID: make(map[uint64]*submission)},
+	}
+	for class := range classCount {
+		e.unorderedBytes[class] = semaphore.NewWeighted(maxUnorderedBytes)
 	}
 	if config.Metrics != nil {
 		if err := config.Metrics.Register(registry); err != nil {

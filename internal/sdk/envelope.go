@@ -40,11 +40,11 @@ func (e *Engine) runEnvelope(kind protocol.EnvelopeKind, items []item) {
 	startedAt := time.Now()
 	endFlight := sync.OnceFunc(func() { e.dispatcher.releaseLoad(release{endedKind: kind}) })
 	defer endFlight()
-	byteCount := int64(measureItems(items).byteCount)
-	if e.unorderedBytes.Acquire(e.ctx, byteCount) != nil {
+	byteCount, unorderedBytes := int64(measureItems(items).byteCount), e.unorderedBytes[items[0].call.getClass()]
+	if unorderedBytes.Acquire(e.ctx, byteCount) != nil {
 		byteCount = 0 // The Engine is closed, so the envelope ends at once.
 	}
-	releaseBytes := sync.OnceFunc(func() { e.unorderedBytes.Release(byteCount) })
+	releaseBytes := sync.OnceFunc(func() { unorderedBytes.Release(byteCount) })
 	defer releaseBytes()
 	items = e.removeAbandoned(items)
 	if len(items) == 0 {
@@ -88,7 +88,7 @@ func (e *Engine) removeAbandoned(items []item) []item {
 	class := items[0].call.getClass()
 	var removed load
 	items = slices.DeleteFunc(items, func(candidate item) bool {
-		isAbandoned := !candidate.call.markSent()
+		isAbandoned := !candidate.markSent()
 		if isAbandoned {
 			removed = removed.addLoad(candidate.load)
 		}
@@ -172,8 +172,8 @@ func (v *envelope) resolvePositions(positions []uint32, isAnswered bool, getResu
 		v.openCount--
 		if result := getResult(i); !v.returnToFirst(position, result) {
 			v.items[position].deliverResult(result)
-			resolved = resolved.addLoad(v.items[position].load)
 		}
+		resolved = resolved.addLoad(v.items[position].load)
 	}
 	isFinished := v.openCount == 0
 	v.mutex.Unlock()

@@ -26,33 +26,22 @@ func groupByRequestID(requests []Request, positions []int) {
 	}
 }
 
-// splitPositions divides grouped positions into envelopes of about target. Only one
-// envelope can order requests with the same ID, so a group is never divided
-// between envelopes: whatever exceeds maxEnvelopeLoad is deferred.
-func splitPositions(requests []Request, positions []int, target load) (parts [][]int, deferred []int) {
-	var part []int
-	var partLoad load
-	for len(positions) > 0 {
-		groupSize, fittingSize := 0, 0
-		var groupLoad load
-		groupID := requests[positions[0]].getCanonicalID()
-		for _, position := range positions {
-			if groupSize > 0 && requests[position].getCanonicalID() != groupID {
-				break
-			}
-			extended := groupLoad.addLoad(requests[position].getLoad())
-			if fittingSize == groupSize && !extended.exceedsLimit(maxEnvelopeLoad) {
-				groupLoad = extended
-				fittingSize++
-			}
-			groupSize++
+// deferPositions removes from each group of grouped positions what exceeds maxEnvelopeLoad. Only one
+// envelope can order requests with the same ID, so a group is never divided between envelopes that are in flight together.
+func deferPositions(requests []Request, positions []int) (kept, deferred []int) {
+	kept = positions[:0]
+	var groupID string
+	var groupLoad load
+	for _, position := range positions {
+		if id := requests[position].getCanonicalID(); id != groupID {
+			groupID, groupLoad = id, load{}
 		}
-		if len(part) > 0 && partLoad.addLoad(groupLoad).exceedsLimit(target) {
-			parts, part, partLoad = append(parts, part), nil, load{}
+		groupLoad = groupLoad.addLoad(requests[position].getLoad())
+		if groupLoad.exceedsLimit(maxEnvelopeLoad) {
+			deferred = append(deferred, position)
+		} else {
+			kept = append(kept, position)
 		}
-		part, partLoad = append(part, positions[:fittingSize]...), partLoad.addLoad(groupLoad)
-		deferred = append(deferred, positions[fittingSize:groupSize]...)
-		positions = positions[groupSize:]
 	}
-	return append(parts, part), deferred
+	return kept, deferred
 }

@@ -3,7 +3,6 @@ package sdk
 import (
 	"context"
 	"crypto/sha256"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -52,9 +51,11 @@ type signingKey struct {
 	holders protocol.PartySet
 }
 
+// A keyQuery exists only while a keySearch needs its answer, so the calls in flight bound their number.
 type keyQuery struct {
-	sentAt  time.Time
-	answers answerTally
+	searchCount int
+	sentAt      time.Time
+	answers     answerTally
 	// latest holds the latest query to each party.
 	latest [protocol.PartyCount]sentQuery
 }
@@ -103,8 +104,6 @@ type keyCache struct {
 	// hintedBy holds the parties that have sent a list.
 	hintedIDs map[string]protocol.PartySet
 	hintedBy  protocol.PartySet
-	// prunedAt is when the queries for keys that do not exist were last removed.
-	prunedAt time.Time
 	// changed is closed and replaced when keys or roots grows.
 	changed chan struct{}
 }
@@ -116,24 +115,58 @@ func newKeyCache(connections *connections, clusterID protocol.Digest) *keyCache 
 	}
 }
 
+// A keySearch is one goroutine's wait for keys. It must be closed.
+type keySearch struct {
+	cache *keyCache
+	// queries holds those that count the search, by key ID.
+	queries map[string]*keyQuery
+}
+
+func (s *keySearch) closeSearch() {
+	if len(s.queries) == 0 {
+		return
+	}
+	c := s.cache
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for keyID, query := range s.queries {
+		query.searchCount--
+		if query.searchCount == 0 {
+			delete(c.queries, keyID)
+		}
+	}
+}
+
+// joinQuery returns the query for a key that is not known. It requires the cache's mutex.
+func (s *keySearch) joinQuery(keyID string) *keyQuery {
+	if s.queries == nil {
+		s.queries = make(map[string]*keyQuery)
+	}
+	if s.queries[keyID] == nil {
+		if s.cache.queries[keyID] == nil {
+			s.cache.queries[keyID] = new(keyQuery)
+		}
+		s.queries[keyID] = s.cache.queries[keyID]
+		s.queries[keyID].searchCount++
+	}
+	return s.queries[keyID]
+}
+
 // findKeys returns each key, or nil after asking the parties for it, and a channel
 // that is closed when more keys are known.
-func (c *keyCache) findKeys(now time.Time, keyIDs []string) ([]*signingKey, <-chan struct{}) {
+func (s *keySearch) findKeys(now time.Time, keyIDs []string) ([]*signingKey, <-chan struct{}) {
 	keys := make([]*signingKey, len(keyIDs))
-	roots, changed := c.findIndependentKeys(now, keyIDs, keys)
+	roots, changed := s.findIndependentKeys(now, keyIDs, keys)
 	deriveKeys(roots, keyIDs, keys)
 	return keys, changed
 }
 
 // findIndependentKeys fills in keys, and asks for those IDs that lie under none of the returned roots.
-func (c *keyCache) findIndependentKeys(now time.Time, keyIDs []string, keys []*signingKey) (protocol.PrefixMap[*rootKey], <-chan struct{}) {
+func (s *keySearch) findIndependentKeys(now time.Time, keyIDs []string, keys []*signingKey) (protocol.PrefixMap[*rootKey], <-chan struct{}) {
 	var missing []string
+	c := s.cache
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if now.Sub(c.prunedAt) > protocol.DefaultEnvelopeLifetime {
-		maps.DeleteFunc(c.queries, func(_ string, query *keyQuery) bool { return query.sentAt.Before(c.prunedAt) })
-		c.prunedAt = now
-	}
 	for i, keyID := range keyIDs {
 		keys[i] = c.keys[keyID]
 		if keys[i] != nil {
@@ -142,10 +175,7 @@ func (c *keyCache) findIndependentKeys(now time.Time, keyIDs []string, keys []*s
 		if _, isDerived := c.roots.confirmed.FindPrefixOf([]byte(keyID)); isDerived {
 			continue
 		}
-		if c.queries[keyID] == nil {
-			c.queries[keyID] = new(keyQuery)
-		}
-		if query := c.queries[keyID]; now.Sub(query.sentAt) >= health.RetryInterval {
+		if query := s.joinQuery(keyID); now.Sub(query.sentAt) >= health.RetryInterval {
 			query.sentAt, missing = now, append(missing, keyID)
 		}
 	}
@@ -226,8 +256,10 @@ func waitForKeys(ctx context.Context, changed <-chan struct{}) error {
 
 // waitForKeyList returns each key, or nil for those that are unknown when ctx ends.
 func (c *keyCache) waitForKeyList(ctx context.Context, keyIDs []string) []*signingKey {
+	search := keySearch{cache: c}
+	defer search.closeSearch()
 	for {
-		keys, changed := c.findKeys(time.Now(), keyIDs)
+		keys, changed := search.findKeys(time.Now(), keyIDs)
 		if !slices.Contains(keys, nil) || waitForKeys(ctx, changed) != nil {
 			return keys
 		}

@@ -208,7 +208,7 @@ func (s *submission) runReadingTask(ctx context.Context, positions []uint32, sou
 }
 
 // matchOwner checks that entry i owns the request ID, and that its message, unless
-// it is absent, opens the entry's commitment.
+// it is absent, opens the entry's commitment. A cancellation has neither.
 func (s *submission) matchOwner(v *evidence, i int) bool {
 	if s.kind == protocol.KindKeys {
 		return s.matchActivation(v, i)
@@ -217,5 +217,5 @@ func (s *submission) matchOwner(v *evidence, i int) bool {
 		return false
 	}
 	entry, err := receipt.ParseRequestEntry(v.Entries[i])
-	return err != nil || len(v.messages[i]) == 0 || entry.Commitment == receipt.ComputeCommitment(v.GetSalt(i), v.messages[i])
+	return len(v.messages[i]) == 0 || err == nil && entry.Commitment == receipt.ComputeCommitment(v.GetSalt(i), v.messages[i])
 }

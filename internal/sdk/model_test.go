@@ -10,11 +10,7 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 )
 
-const (
-	modelStep = 10 * time.Millisecond
-	// largeEnvelopeSize divides the request count of each large call.
-	largeEnvelopeSize = 500
-)
+const modelStep = 10 * time.Millisecond
 
 // callLoad is ten payouts.
 var (
@@ -195,13 +191,13 @@ func (m *queueModel) exchangePing(client *modelClient) {
 	}
 }
 
-// addCall makes one item for each envelope of the call.
+// addCall makes one item for each callLoad.requestCount requests of the call.
 func (m *queueModel) addCall(client *modelClient, kind protocol.EnvelopeKind, size load) *call {
-	added := &call{kind: kind, load: size, arrivedAt: m.now}
-	envelopeCount := (size.requestCount + largeEnvelopeSize - 1) / largeEnvelopeSize
-	for range envelopeCount {
-		part := load{size.requestCount / envelopeCount, size.byteCount / envelopeCount, size.responseByteCount / envelopeCount}
-		added.envelopes = append(added.envelopes, []item{{call: added, load: part}})
+	added := &call{kind: kind, arrivedAt: m.now, sendDeadline: m.now.Add(client.admission.maxWait)}
+	itemCount := size.requestCount / callLoad.requestCount
+	for range itemCount {
+		part := load{size.requestCount / itemCount, size.byteCount / itemCount, size.responseByteCount / itemCount}
+		added.items, added.load = append(added.items, item{call: added, load: part}), added.load.addLoad(part)
 	}
 	client.admission.enqueueCall(m.now, added)
 	return added
@@ -219,6 +215,10 @@ func (m *queueModel) admitCalls(client *modelClient) {
 			m.addCall(client, kind, size)
 		}
 	}
+	m.applyVerdicts(client)
+}
+
+func (m *queueModel) applyVerdicts(client *modelClient) {
 	for _, decided := range client.admission.decideCalls(m.now) {
 		class := decided.getClass()
 		if decided.verdict == verdictOverloaded {
@@ -248,7 +248,9 @@ func (m *queueModel) sendEnvelopes(client *modelClient) {
 
 // isAdmittedAtOnce makes a call of size at the first client.
 func (m *queueModel) isAdmittedAtOnce(size load) bool {
-	return m.addCall(m.clients[0], protocol.KindRequests, size).verdict == verdictAdmitted
+	added := m.addCall(m.clients[0], protocol.KindRequests, size)
+	m.applyVerdicts(m.clients[0])
+	return len(added.items) == 0
 }
 
 func (m *queueModel) countWaiting() (requestCount int) {

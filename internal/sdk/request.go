@@ -37,6 +37,8 @@ type Result struct {
 var (
 	// ErrOverloaded means that admission refused the call.
 	ErrOverloaded = errors.New("more requests arrive than the cluster signs")
+	// ErrNotSent is the result of a request that its call did not send, although it sent others.
+	ErrNotSent = errors.New("the call ended before the cluster had capacity for this request")
 	// ErrArchived means that the request is proven to be logged, but cannot be signed.
 	ErrArchived = errors.New("request_id is logged, but no party supplied its message; send the request again to get its receipt")
 )

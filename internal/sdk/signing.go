@@ -97,12 +97,14 @@ func (s *submission) getMaxTaskSize(positions []uint32) int {
 // signPositions starts to sign each position as soon as its key is known. The
 // outcome may still be open; an unknown key ends as a refusal.
 func (s *submission) signPositions(positions []uint32) {
+	search := keySearch{cache: s.epoch.keys}
+	defer search.closeSearch()
 	for {
 		keyIDs := make([]string, len(positions))
 		for i, position := range positions {
 			keyIDs[i] = s.items[position].KeyID
 		}
-		keys, changed := s.epoch.keys.findKeys(time.Now(), keyIDs)
+		keys, changed := search.findKeys(time.Now(), keyIDs)
 		var missing []uint32
 		positionsByHolders := make(map[protocol.PartySet][]uint32)
 		for i, position := range positions {

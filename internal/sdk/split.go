@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/purlane/custody/internal/network/credit"
 	"github.com/purlane/custody/internal/network/wire"
@@ -11,12 +13,23 @@ import (
 )
 
 // An envelope waits for the parties' archives if one of its requests retries an old entry. Its other requests
-// must not, so three equal reports of those positions split it: the old requests and the others are sent again, in
-// two parts. A retry is always safe. The first envelope can still log a request that a part has refused, so such a request
-// goes back to the first envelope, whose outcome then decides it.
+// must not, so three equal reports of those positions split it: the others are sent again in a fresh part. A retry
+// is always safe. The old requests wait outside the grant, in a part of their own unless they are most of the envelope.
+//
+// The first envelope can still log a request that a part has refused. Such a request goes back to the first
+// envelope, whose outcome then decides it. If that takes long, the request's outcome is reported as unknown.
 
-// maxOldCost bounds the old requests that wait outside the grant. Further ones keep their credits.
-const maxOldCost = credit.MaxCallCost
+const (
+	// maxOldCost bounds the old requests that wait. Further ones get errTooManyOld, since their credits would delay new payouts.
+	maxOldCost = credit.MaxCallCost
+	// A refusal of the fresh part waits for the first envelope for 1/refusalWaitDivisor of the call's timeout.
+	refusalWaitDivisor = 9
+)
+
+var (
+	errTooManyOld         = errors.New("too many requests of this client wait for old log entries")
+	errUnconfirmedRefusal = errors.New("the request was refused, but an earlier envelope that waits for old log entries can still log it")
+)
 
 // splitState is the part of an envelope that this file uses.
 type splitState struct {
@@ -43,42 +56,80 @@ func (s *submission) handleOldPositions(id protocol.PartyID, report *wire.OldPos
 	s.cancel()
 }
 
-// runParts returns once the parts have ended. The positions that are open then are left to v itself.
-func (v *envelope) runParts() {
-	var old, fresh []uint32
+// submitAfterSplit runs the parts, and then gets the results of the requests that they have left open from v's own outcome.
+func (v *envelope) submitAfterSplit() {
+	old, fresh := v.dividePositions()
+	v.oldPositions, v.isSplit, v.isOld = nil, true, true
+	v.engine.metrics.splitEnvelopes.Inc()
+	oldLoad, freshLoad := v.measurePositions(old), v.measurePositions(fresh)
+	// The parts end with v, so v stays open while they run.
+	v.addOpenCount(1)
+	if oldCost := int64(oldLoad.getCost()); v.engine.oldCost.TryAcquire(oldCost) {
+		defer v.engine.oldCost.Release(oldCost)
+		v.releaseCredits(old, oldLoad)
+	} else {
+		v.resolvePositions(old, false, func(int) Result { return Result{Err: errTooManyOld} })
+		old = nil
+	}
+	var oldWorker sync.WaitGroup
+	// The parties wait for the first envelope anyway, and a second wait would only halve their rate. But
+	// an open submission takes their memory, so v itself stays open only if it is not much larger.
+	if len(old) > 0 && oldLoad.getCost() < freshLoad.getCost() {
+		oldPart := v.takePart(old)
+		oldPart.isOld = true
+		oldWorker.Go(oldPart.runUntilEnded)
+	}
+	if len(fresh) > 0 {
+		freshPart := v.takePart(fresh)
+		freshPart.releaseBytes = v.releaseBytes
+		freshPart.runUntilEnded()
+		defer time.AfterFunc(v.engine.config.CallTimeout/refusalWaitDivisor, func() {
+			v.resolvePositions(fresh, false, func(int) Result { return Result{Err: errUnconfirmedRefusal} })
+		}).Stop()
+	}
+	v.releaseBytes()
+	v.endFlight()
+	oldWorker.Wait()
+	v.addOpenCount(-1)
+	v.submitInEachEpoch()
+}
+
+// dividePositions divides the open positions. Requests with the same ID stay together, and so keep their order.
+func (v *envelope) dividePositions() (old, fresh []uint32) {
+	isOldID := make(map[string]bool)
+	for position := range v.items {
+		if _, isOld := slices.BinarySearch(v.oldPositions, uint32(position)); isOld {
+			isOldID[v.items[position].getCanonicalID()] = true
+		}
+	}
 	for _, position := range v.listOpenPositions() {
-		if _, isOld := slices.BinarySearch(v.oldPositions, position); isOld {
+		if isOldID[v.items[position].getCanonicalID()] {
 			old = append(old, position)
 		} else {
 			fresh = append(fresh, position)
 		}
 	}
-	v.oldPositions, v.isSplit, v.isOld = nil, true, true
-	v.engine.metrics.splitEnvelopes.Inc()
-	if len(fresh) == 0 {
-		return
+	return old, fresh
+}
+
+func (v *envelope) measurePositions(positions []uint32) (total load) {
+	for _, position := range positions {
+		total = total.addLoad(v.items[position].load)
 	}
-	freshPart, oldPart := v.takePart(fresh), v.takePart(old)
-	oldPart.isOld = true
-	isReleased, restoreCost := oldPart.releaseCredits()
-	defer restoreCost()
-	oldEnded := make(chan struct{})
-	go func() {
-		defer close(oldEnded)
-		oldPart.runUntilEnded()
-	}()
-	freshPart.releaseBytes = v.releaseBytes
-	freshPart.runUntilEnded()
-	if isReleased {
-		v.endFlight()
-	}
-	<-oldEnded
-	if len(v.listOpenPositions()) == 0 {
+	return total
+}
+
+// addOpenCount ends v if nothing is open afterwards.
+func (v *envelope) addOpenCount(change int) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.openCount += change
+	if v.openCount == 0 {
 		v.abort(nil)
 	}
 }
 
-// takePart moves the requests at positions to a new envelope, which has ended if there are none.
+// takePart moves the requests at positions to a new envelope.
 func (v *envelope) takePart(positions []uint32) *envelope {
 	part := &envelope{
 		engine: v.engine, kind: v.kind, releaseBytes: func() {}, isResolved: make([]bool, len(positions)), openCount: len(positions),
@@ -91,17 +142,13 @@ func (v *envelope) takePart(positions []uint32) *envelope {
 	}
 	v.openCount -= len(positions)
 	v.mutex.Unlock()
-	if len(positions) == 0 {
-		part.abort(nil)
-	} else {
-		approvals, _ := collectApprovals(part.items) // A subset fits if the whole does.
-		part.encoded = v.engine.encodeEnvelope(v.kind, part.items, approvals)
-	}
+	approvals, _ := collectApprovals(part.items) // A subset fits if the whole does.
+	part.encoded = v.engine.encodeEnvelope(v.kind, part.items, approvals)
 	return part
 }
 
 // returnToFirst reports whether the result for position is a refusal that the first envelope can still
-// contradict. It has then reopened the request there. An ID that is logged stays so, and a read logs nothing.
+// contradict. It has then reopened the request there, without its credits. An ID that is logged stays so, and a read logs nothing.
 func (v *envelope) returnToFirst(position uint32, result Result) bool {
 	if v.first == nil || v.items[position].call.getClass() == classRead {
 		return false
@@ -113,42 +160,17 @@ func (v *envelope) returnToFirst(position uint32, result Result) bool {
 	first, firstPosition := v.first, v.firstPositions[position]
 	first.mutex.Lock()
 	defer first.mutex.Unlock()
-	first.isResolved[firstPosition], first.items[firstPosition].load = false, v.items[position].load
+	first.isResolved[firstPosition], first.items[firstPosition].load = false, load{}
 	first.openCount++
 	return true
 }
 
-// releaseCredits takes the open requests out of the grant, so that their wait delays no other call, unless
-// that exceeds maxOldCost. No submission of v may be running. The caller calls restoreCost once v has ended.
-func (v *envelope) releaseCredits() (isReleased bool, restoreCost func()) {
-	var released load
-	positions := v.listOpenPositions()
-	for _, position := range positions {
-		released = released.addLoad(v.items[position].load)
-	}
-	cost := int64(released.getCost())
-	if !v.engine.oldCost.TryAcquire(cost) {
-		return false, func() {}
-	}
+// releaseCredits takes positions, whose load is released, out of the grant. No submission of v may be running.
+func (v *envelope) releaseCredits(positions []uint32, released load) {
 	for _, position := range positions {
 		v.items[position].load = load{}
 	}
-	if released.requestCount > 0 {
-		v.engine.dispatcher.releaseLoad(release{class: v.items[0].call.getClass(), load: released})
-	}
-	return true, func() { v.engine.oldCost.Release(cost) }
-}
-
-// submitAfterSplit gets the results of the requests that the parts have left open, from v's own outcome.
-func (v *envelope) submitAfterSplit() {
-	v.runParts()
-	isReleased, restoreCost := v.releaseCredits()
-	defer restoreCost()
-	if isReleased {
-		v.releaseBytes()
-		v.endFlight()
-	}
-	v.submitInEachEpoch()
+	v.engine.dispatcher.releaseLoad(release{class: v.items[0].call.getClass(), load: released})
 }
 
 func (v *envelope) listOpenPositions() []uint32 {

@@ -77,14 +77,27 @@ func Run(ctx context.Context, options Options, list *List, visit func(keyID stri
 	return context.Cause(ctx)
 }
 
-// createBatch repeats the whole call until no result is retryable. A key that exists costs no entry.
+// createBatch repeats the call for the keys whose results are retryable. A busy cluster takes only the first
+// keys of a call, so the timeout starts again with each answer.
 func (o *Options) createBatch(ctx context.Context, keyIDs []string) ([]client.KeyResult, error) {
 	backoff := wait.Backoff{Min: 100 * time.Millisecond, Max: 4 * time.Second}
-	for deadline := time.Now().Add(o.RetryTimeout); ; {
-		results, err := o.Creator.CreateKeys(ctx, keyIDs)
-		for _, result := range results {
-			if result.Err != nil && result.Err.IsRetryable() {
-				err = result.Err
+	results, openIndexes := make([]client.KeyResult, len(keyIDs)), make([]int, len(keyIDs))
+	for index := range openIndexes {
+		openIndexes[index] = index
+	}
+	for openIDs, deadline := keyIDs, time.Now().Add(o.RetryTimeout); ; {
+		answers, err := o.Creator.CreateKeys(ctx, openIDs)
+		if err == nil {
+			sentIndexes := openIndexes
+			openIDs, openIndexes = nil, nil
+			for i, index := range sentIndexes {
+				results[index] = answers[i]
+				if answers[i].Err != nil && answers[i].Err.IsRetryable() {
+					err, openIDs, openIndexes = answers[i].Err, append(openIDs, keyIDs[index]), append(openIndexes, index)
+				}
+			}
+			if len(openIndexes) < len(sentIndexes) {
+				deadline = time.Now().Add(o.RetryTimeout)
 			}
 		}
 		if err == nil {

@@ -69,6 +69,36 @@ func TestEveryKeyIsVisitedInOrderInSpiteOfRetryableErrors(t *testing.T) {
 	})
 }
 
+// busyCreator takes seven seconds to create the first 100 keys of a call, and sends no other.
+type busyCreator struct{}
+
+func (busyCreator) CreateKeys(_ context.Context, keyIDs []string) ([]client.KeyResult, error) {
+	time.Sleep(7 * time.Second)
+	results := make([]client.KeyResult, len(keyIDs))
+	for i, keyID := range keyIDs {
+		results[i].Key = &receipt.Key{KeyID: keyID}
+		if i >= 100 {
+			results[i] = client.KeyResult{Err: client.Errorf(client.CodeOverloaded, "this call did not send it")}
+		}
+	}
+	return results, nil
+}
+
+func TestKeysThatABusyClusterDidNotTakeAreSentAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		createdCount := 0
+		assert.RequireNoError(t, Run(t.Context(), Options{Creator: busyCreator{}, RetryTimeout: 30 * time.Second}, newList(t, "m-{000..999}"), func(keyID string, result client.KeyResult) error {
+			if result.Key != nil && result.Key.KeyID == keyID {
+				createdCount++
+			}
+			return nil
+		}))
+		if createdCount != 1000 {
+			t.Errorf("got %d keys, expected 1000", createdCount)
+		}
+	})
+}
+
 func TestRunEndsAtAnErrorOrAnInvalidProof(t *testing.T) {
 	verifier := receipt.NewVerifier(logtest.NewCluster(t).Policy)
 	for expected, problem := range map[string]*client.Error{

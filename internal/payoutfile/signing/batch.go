@@ -96,12 +96,25 @@ func (r *signingRun) signBatch(ctx, callCtx context.Context, b *batch) error {
 	if err := r.restoreReceipts(b); err != nil {
 		return err
 	}
-	return retryCall(ctx, r.options.RetryTimeout, func() error {
-		if err := r.checkRows(ctx, b.rows); err != nil {
+	for hasUnsentRows := true; hasUnsentRows; {
+		err := retryCall(ctx, r.options.RetryTimeout, func() error {
+			if err := r.checkRows(ctx, b.rows); err != nil {
+				return err
+			}
+			rows := slices.DeleteFunc(slices.Clone(b.rows), (*batchRow).isAnswered)
+			err := r.sendRows(ctx, callCtx, rows)
+			// A busy cluster takes a part of each call. That is progress, so the timeout starts again.
+			hasUnsentRows = err != nil && client.AsError(err).Code == client.CodeOverloaded && slices.ContainsFunc(rows, (*batchRow).isAnswered)
+			if hasUnsentRows {
+				return nil
+			}
+			return err
+		})
+		if err != nil {
 			return err
 		}
-		return r.sendRows(ctx, callCtx, slices.DeleteFunc(slices.Clone(b.rows), (*batchRow).isAnswered))
-	})
+	}
+	return nil
 }
 
 // restoreReceipts takes the intact receipts of the old output file. A row whose

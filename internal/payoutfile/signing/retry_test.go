@@ -3,11 +3,13 @@ package signing
 import (
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/gateway/gatewayclient"
 	"github.com/purlane/custody/test/assert"
 )
@@ -35,5 +37,23 @@ func TestRetryAfterBeyondTheTimeoutIsReported(t *testing.T) {
 				return gatewayclient.ReadProblem("gateway", http.StatusTooManyRequests, retryAfter, strings.NewReader(""))
 			}), expected)
 		}
+	})
+}
+
+func TestRowsThatABusyClusterDidNotTakeRestartTheRetryTimeout(t *testing.T) {
+	const rowCount = 10
+	synctest.Test(t, func(t *testing.T) {
+		// Each call takes seven seconds, and sends one row.
+		signer := &mockSigner{failRequest: func(request *client.Request, attempt int) client.Code {
+			if request.RequestID != strconv.Itoa(attempt-1) {
+				return client.CodeOverloaded
+			}
+			time.Sleep(7 * time.Second)
+			return ""
+		}}
+		f := newFixture(t, rowCount)
+		f.RetryTimeout = 30 * time.Second
+		assert.RequireNoError(t, f.signFile(signer))
+		f.checkReceiptIDs("0 1 2 3 4 5 6 7 8 9")
 	})
 }
