@@ -71,8 +71,8 @@ type Conn struct {
 	roundTrip time.Duration
 	// dialStripes is nil on the listener's side.
 	dialStripes func()
-	// handshakes is nil on the dialer's side.
-	handshakes *handshakeTable
+	// leaveHandshakes removes the first stripe from the listener's handshakeTable. It is nil on the dialer's side.
+	leaveHandshakes func()
 
 	ctx    context.Context
 	cancel context.CancelCauseFunc

@@ -17,7 +17,9 @@
 // The signer lane joins a signer to its replica, the client lane serves the SDK and operators, and
 // the epochs lane serves the epoch proofs to anybody. Each lane limits the size of a frame, and the
 // memory that decoding may add. Handshakes in progress are limited too: a further one displaces the
-// oldest of the address that has the most. Both ends also offer versions 2 and 3 of a lane, only so
+// oldest of the address that has the most. A connection of the client or epochs lane counts as a
+// handshake until its handler admits it, and a key keeps only its newest connections of another lane.
+// Both ends also offer versions 2 and 3 of a lane, only so
 // that the error can name both versions.
 //
 // # Frames and chunks

@@ -13,9 +13,9 @@ import (
 // them all, and never finish. The table bounds their number.
 const handshakeTimeout = 2 * idleTimeout
 
-// handshakeTable holds the connections whose handshake is in progress. When it is
-// full, the source with the most of them loses its oldest, so that stalled
-// handshakes never make a new one wait, and displace none from another source.
+// handshakeTable holds the connections whose handshake is in progress, and those of unknown keys that
+// no handler has admitted. When it is full, the source with the most of them loses its oldest, so that
+// stalled handshakes never make a new one wait, and displace none from another source.
 type handshakeTable struct {
 	mutex   sync.Mutex
 	pending []pendingHandshake // oldest first

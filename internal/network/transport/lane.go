@@ -40,18 +40,27 @@ type laneProperties struct {
 	maxStripeCount int
 	// isRedundant sends each chunk on two stripes, so that one lost packet delays nothing.
 	isRedundant bool
+	// maxConnectionsPerKey bounds the accepted connections. It is 0 for a lane that admits any key.
+	maxConnectionsPerKey int
 }
 
+const (
+	// maxPeerConnections lets two processes of a party, which the status lane must detect, each redial once.
+	maxPeerConnections = 4
+	// maxSignerConnections covers two for each of a party's 16 signers, while half of them redial.
+	maxSignerConnections = 48
+)
+
 var lanes = map[Lane]laneProperties{
-	LaneConsensus: {maxFrameSize: 1 << 20, maxStripeCount: 4, isRedundant: true},
-	LaneControl:   {maxFrameSize: 256 << 10, maxStripeCount: 4, isRedundant: true},
-	LaneEnvelopes: {maxFrameSize: 3 << 20, maxStripeCount: 8},
-	LaneSigning:   {maxFrameSize: 256 << 10, maxStripeCount: 2},
-	LaneStore:     {maxFrameSize: 32 << 20, maxStripeCount: 16},
-	LaneSigner:    {maxFrameSize: 8 << 20, maxStripeCount: 1},
+	LaneConsensus: {maxFrameSize: 1 << 20, maxStripeCount: 4, isRedundant: true, maxConnectionsPerKey: maxPeerConnections},
+	LaneControl:   {maxFrameSize: 256 << 10, maxStripeCount: 4, isRedundant: true, maxConnectionsPerKey: maxPeerConnections},
+	LaneEnvelopes: {maxFrameSize: 3 << 20, maxStripeCount: 8, maxConnectionsPerKey: maxPeerConnections},
+	LaneSigning:   {maxFrameSize: 256 << 10, maxStripeCount: 2, maxConnectionsPerKey: maxPeerConnections},
+	LaneStore:     {maxFrameSize: 32 << 20, maxStripeCount: 16, maxConnectionsPerKey: maxPeerConnections},
+	LaneSigner:    {maxFrameSize: 8 << 20, maxStripeCount: 1, maxConnectionsPerKey: maxSignerConnections},
 	LaneClient:    {maxFrameSize: 4 << 20, maxStripeCount: maxStripeCount},
 	LaneEpochs:    {maxFrameSize: 16 << 10, maxStripeCount: 1},
-	LaneStatus:    {maxFrameSize: 256, maxStripeCount: 1},
+	LaneStatus:    {maxFrameSize: 256, maxStripeCount: 1, maxConnectionsPerKey: maxPeerConnections},
 }
 
 // GetMaxFrameSize returns the size in bytes of the lane's largest message.

@@ -41,7 +41,7 @@ func decodeRefusal(sequence uint32) *Refusal {
 	return &Refusal{RefusalCause(sequence >> 16), min(time.Duration(uint16(sequence))*time.Millisecond, MaxRedialDelay)}
 }
 
-// Refuse sends refusal on an accepted connection that has received nothing, and ends it.
+// Refuse sends refusal on an accepted connection that has received nothing and is not admitted, and ends it.
 //
 // It waits for the dialer to close its end, because closing a socket with unread data
 // resets it, which can discard the refusal. The table of handshakes bounds these sockets.
@@ -50,8 +50,6 @@ func (c *Conn) Refuse(refusal *Refusal) {
 	defer time.AfterFunc(health.ResponseTimeout, c.Close).Stop()
 	c.isRefused.Store(true)
 	first := c.getStripes()[0]
-	c.handshakes.addConnection(first.socket)
-	defer c.handshakes.removeConnection(first.socket)
 	first.writeRefusal(refusal.encodeSequence())
 	if first.tlsConn.CloseWrite() == nil {
 		_, _ = io.Copy(io.Discard, first.socket)

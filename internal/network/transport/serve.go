@@ -24,6 +24,7 @@ type server struct {
 	logger          *slog.Logger
 	handle          func(*Conn)
 	handshakes      handshakeTable
+	accepted        acceptedTable
 	versionWarnings rate.Sometimes
 
 	mutex sync.Mutex // guards conns
@@ -41,6 +42,7 @@ func (i *Identity) Serve(ctx context.Context, listener net.Listener, logger *slo
 	s := &server{
 		identity: i, logger: logger, handle: handle, conns: make(map[joinToken]*Conn),
 		handshakes:      handshakeTable{counts: make(map[netip.Prefix]int)},
+		accepted:        acceptedTable{conns: make(map[acceptedKey][]*Conn)},
 		versionWarnings: rate.Sometimes{Interval: versionWarningInterval},
 		config: i.newTLSConfig(offered, func(lane Lane, peerKey ed25519.PublicKey) bool {
 			return lane == laneStripe || authorize(lane, peerKey) // A stripe needs a join token.
@@ -77,8 +79,9 @@ func (i *Identity) Serve(ctx context.Context, listener net.Listener, logger *slo
 func (s *server) serveSocket(ctx context.Context, tcpConn net.Conn) error {
 	accepted := &stripe{socket: newSocket(tcpConn)}
 	accepted.tlsConn = tls.Server(accepted.socket, s.config)
+	leaveHandshakes := sync.OnceFunc(func() { s.handshakes.removeConnection(tcpConn) })
+	defer leaveHandshakes()
 	token, err := s.completeHandshake(ctx, accepted)
-	s.handshakes.removeConnection(tcpConn)
 	if err != nil {
 		return err
 	}
@@ -94,8 +97,13 @@ func (s *server) serveSocket(ctx context.Context, tcpConn net.Conn) error {
 	}
 	accepted.socket.enableReadBuffer()
 	conn := s.identity.newConn(ctx, accepted)
-	conn.handshakes = &s.handshakes
+	conn.leaveHandshakes = leaveHandshakes
 	defer conn.Close()
+	if lanes[conn.lane].maxConnectionsPerKey > 0 {
+		s.accepted.addConnection(conn)
+		defer s.accepted.removeConnection(conn)
+		leaveHandshakes()
+	}
 	s.mutex.Lock()
 	s.conns[token] = conn
 	s.mutex.Unlock()

@@ -1,6 +1,7 @@
 package clientapi
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/purlane/custody/internal/crypto/frost"
@@ -21,9 +22,51 @@ func encodeDerivedKey(keyID string, root state.Root) (*wire.Key, error) {
 	return encodeKey(keyID, &frost.GroupKey{PublicKey: key.PublicKey, Commitments: commitments}, root.Holders), err
 }
 
+// requestedKey is a derived key that the client does not derive itself.
+type requestedKey struct {
+	id   string
+	root state.Root
+}
+
+// appendDerivedKeys first waits for the submitter's turn, which delays only the requests of this connection.
+func (c *connection) appendDerivedKeys(ctx context.Context, list *wire.KeyList, keys []requestedKey) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	if err := c.group.derivedKeys.WaitN(ctx, len(keys)); err != nil {
+		return err
+	}
+	if err := c.server.derivations.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer c.server.derivations.Release(1)
+	for _, key := range keys {
+		encoded, err := encodeDerivedKey(key.id, key.root)
+		if err != nil {
+			return err
+		}
+		list.Keys = append(list.Keys, encoded)
+	}
+	return nil
+}
+
+func (s *Server) isStateInEpoch() bool {
+	current, _ := s.config.Machine.GetMemberships()
+	return current.Epoch == s.config.Epoch
+}
+
+// sendKeys sends only keys of the connection's epoch. A refresh changes their commitments, and a client keeps
+// an answer for the whole epoch. A replica that is catching up enters an epoch before its state does.
 func (c *connection) sendKeys(query *wire.KeyQuery) error {
-	list, err := c.findKeys(query)
-	if err != nil {
+	if len(query.KeyIds) > wire.MaxQueriedKeys {
+		return fmt.Errorf("query has %d key IDs, the limit is %d", len(query.KeyIds), wire.MaxQueriedKeys)
+	}
+	wasInEpoch := c.server.isStateInEpoch()
+	list, derivedKeys := c.findKeys(query)
+	if !wasInEpoch || !c.server.isStateInEpoch() {
+		list, derivedKeys = new(wire.KeyList), nil
+	}
+	if err := c.appendDerivedKeys(c.conn.Context(), list, derivedKeys); err != nil {
 		return err
 	}
 	if query.ListsGrantedKeys && c.submitterID != "" {
@@ -33,16 +76,13 @@ func (c *connection) sendKeys(query *wire.KeyQuery) error {
 	return nil
 }
 
-func (c *connection) findKeys(query *wire.KeyQuery) (*wire.KeyList, error) {
-	if len(query.KeyIds) > wire.MaxQueriedKeys {
-		return nil, fmt.Errorf("query has %d key IDs, the limit is %d", len(query.KeyIds), wire.MaxQueriedKeys)
-	}
+func (c *connection) findKeys(query *wire.KeyQuery) (_ *wire.KeyList, derivedKeys []requestedKey) {
 	machine, list := c.server.config.Machine, new(wire.KeyList)
-	isListed := map[string]bool{} // by prefix
+	isListed := map[string]bool{} // by prefix, or by "" for the log key
 	for _, id := range query.KeyIds {
 		if id == "" {
-			if logKey, found := machine.GetLogKey(); found {
-				list.Keys = append(list.Keys, encodeKey(id, logKey, protocol.AllParties))
+			if logKey, found := machine.GetLogKey(); found && !isListed[id] {
+				list.Keys, isListed[id] = append(list.Keys, encodeKey(id, logKey, protocol.AllParties)), true
 			}
 			continue
 		}
@@ -55,16 +95,12 @@ func (c *connection) findKeys(query *wire.KeyQuery) (*wire.KeyList, error) {
 				list.Namespaces, isListed[root.Prefix] = append(list.Namespaces, encodeKey(root.GetName(), root.GroupKey, root.Holders)), true
 			}
 		case isGranted && isDerived:
-			encoded, err := encodeDerivedKey(id, root)
-			if err != nil {
-				return nil, err
-			}
-			list.Keys = append(list.Keys, encoded)
+			derivedKeys = append(derivedKeys, requestedKey{id, root})
 		case isGranted:
 			list.Keys = append(list.Keys, encodeKey(id, key.GroupKey, key.Holders))
 		}
 	}
-	return list, nil
+	return list, derivedKeys
 }
 
 // listGrantedKeys returns a hint of at most wire.MaxQueriedKeys names. It has no derived key.

@@ -51,12 +51,18 @@ const (
 	keyHintBurst = 16
 	keyHintRate  = 2
 
+	// A client that derives no keys itself costs about 60 µs for each. A submitter's clients
+	// together get derivedKeyRate a second, and one query's at once.
+	derivedKeyRate = wire.MaxQueriedKeys
+
 	// retiredKeyPrefix starts no submitter ID.
 	retiredKeyPrefix = "retired/"
 )
 
 // Config holds the dependencies of a Server.
 type Config struct {
+	// Epoch is that of the connections. Machine can be in an earlier or a later one.
+	Epoch    uint32
 	Machine  *state.Machine
 	Outcomes *Outcomes
 	Relay    *relay.Relay
@@ -86,9 +92,11 @@ type Server struct {
 	window           credit.Window
 	sockets          *transport.SocketBudget
 	keyHints         *rate.Limiter
-	socketWarnings   rate.Sometimes
-	clientWarnings   rate.Sometimes
-	failures         *prometheus.CounterVec
+	// derivations lets the key queries of all submitters use one core.
+	derivations    *semaphore.Weighted
+	socketWarnings rate.Sometimes
+	clientWarnings rate.Sometimes
+	failures       *prometheus.CounterVec
 
 	// overdraftDecoding lets the clients that exceed their grants take one processor in all. With
 	// one for each connection, every step of consensus would wait behind all their envelopes.
@@ -104,8 +112,13 @@ type Server struct {
 
 // connectionGroup is the connections that share limits.
 type connectionGroup struct {
-	conns   []*transport.Conn // oldest first
-	submits *semaphore.Weighted
+	conns       []*transport.Conn // oldest first
+	submits     *semaphore.Weighted
+	derivedKeys *rate.Limiter
+}
+
+func newConnectionGroup() *connectionGroup {
+	return &connectionGroup{submits: semaphore.NewWeighted(maxConcurrentSubmits), derivedKeys: rate.NewLimiter(derivedKeyRate, wire.MaxQueriedKeys)}
 }
 
 // NewServer returns a server without connections.
@@ -113,7 +126,7 @@ func NewServer(config Config) *Server {
 	server := &Server{
 		config: config, submissionBudget: quota.NewBudget(maxOpenSubmissionBytes), groups: make(map[string]*connectionGroup),
 		sockets: transport.NewSocketBudget(descriptors.GetReplicaConnectionLimit), socketWarnings: rate.Sometimes{Interval: time.Minute},
-		keyHints:          rate.NewLimiter(keyHintRate, keyHintBurst),
+		keyHints: rate.NewLimiter(keyHintRate, keyHintBurst), derivations: semaphore.NewWeighted(1),
 		largeFrameSenders: make(map[bool][]*transport.Conn), clientWarnings: rate.Sometimes{Interval: time.Minute},
 		failures: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "custody_client_failures_total", Help: "Client submissions that got no answer from finalized state.",
@@ -149,6 +162,7 @@ func (s *Server) ServeConnection(conn *transport.Conn) {
 		conn.Refuse(s.buildRefusal(groupName, isBudgetFull))
 		return
 	}
+	conn.MarkAdmitted()
 	c.group = group
 	defer s.leaveGroup(c.group, conn)
 	if c.submitterID == "" {
@@ -204,7 +218,7 @@ func (s *Server) joinGroup(name string, conn *transport.Conn) (_ *connectionGrou
 	defer s.mutex.Unlock()
 	group := s.groups[name]
 	if group == nil {
-		group = &connectionGroup{submits: semaphore.NewWeighted(maxConcurrentSubmits)}
+		group = newConnectionGroup()
 		s.groups[name] = group
 	}
 	evictedGroup := group

@@ -39,7 +39,7 @@ func (e *Epoch) assembleSigning() {
 		CosignSeconds: e.config.Stages.cosignSeconds, SignSeconds: e.config.Stages.signSeconds, Logger: e.config.Logger, Metrics: e.config.Metrics,
 	})
 	e.clients = clientapi.NewServer(clientapi.Config{
-		Machine: e.config.Machine, Outcomes: e.config.Outcomes, Relay: e.relay, Submit: e.ordering.SubmitRequests, ReadEntry: e.readEntry,
+		Epoch: e.membership.Epoch, Machine: e.config.Machine, Outcomes: e.config.Outcomes, Relay: e.relay, Submit: e.ordering.SubmitRequests, ReadEntry: e.readEntry,
 		WatchEnvelope: e.ordering.WatchEnvelope,
 		IsCaughtUp:    e.IsCaughtUp, TakesEnvelopes: e.ordering.TakesEnvelopes,
 		BuildReadiness: func(key ed25519.PublicKey) *wire.Readiness {
