@@ -31,4 +31,4 @@ Only a namespace's keys are missing from the state, and only `keys list` reads t
 | Compare each new row with the receipts file | It misses a payout whose receipt has left that file, or was never there, as a thief's is not. |
 | Read the chain again for each row without a receipt | Every unsent row is such a row, so the monitor would read its whole history at each export. It also cannot tell a dropped payout from one that it compared before its receipt left the file. |
 | Keep the whole list in `keys.json` | That file is rewritten every 10 s. |
-| **Immutable files of 10,000 payouts** | About 350 bytes of disk and 8 bytes of memory for each waiting payout. `keys.json` names the files, so one rename commits both. |
+| **Immutable files of 10,000 payouts** | About 400 bytes of disk and 8 bytes of memory for each waiting payout. `keys.json` names the files, so one rename commits both. |

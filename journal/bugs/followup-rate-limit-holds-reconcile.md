@@ -12,4 +12,4 @@ Status: fixed. Rank 2.
 An audit that can reach only two parties, both overloaded, now fails after three timeouts of 12 s instead of 30 minutes.
 
 **Test.** `TestTwoRateLimitingPartiesDoNotHoldAnError`.
-The original reproduction was rerun with `--receipts-only`, which `reconcile` now requires without `--expected`.
+The original reproduction now reports its error after about 20 s. It was rerun with `--receipts-only`, which `reconcile` now requires without `--expected`.

@@ -23,6 +23,11 @@ type ownerClaim struct {
 	Signature []byte
 }
 
+func (c *Client) isClaimSigned(claim *ownerClaim, witness int, requestID string, size uint64) bool {
+	statement := governance.Statement{State: strconv.AppendUint(nil, claim.Proof.Index, 10), Signature: claim.Signature}
+	return statement.IsSignedBy(c.policy.Witnesses[witness].Key.PublicKey, c.policy.Log.Name, size, governance.FormatOwnerView(requestID))
+}
+
 // isConclusive reports whether the proof alone shows that the entry owns requestID. Before block
 // version 5, each spelling of a UUID could get its own entry, so another one may outrank it.
 func (p *ProvenEntry) isConclusive(requestID string) bool {
@@ -61,8 +66,7 @@ func (c *Client) pollOwners(ctx context.Context, requestID string, checkpoint re
 		default:
 			claimed = append(claimed, &claim.ProvenEntry)
 			claimCounts[claim.Proof.Index]++
-			statement := governance.Statement{State: strconv.AppendUint(nil, claim.Proof.Index, 10), Signature: claim.Signature}
-			if statement.IsSignedBy(c.policy.Witnesses[witness].Key.PublicKey, c.policy.Log.Name, checkpoint.Size, governance.FormatOwnerView(requestID)) {
+			if c.isClaimSigned(claim, witness, requestID, checkpoint.Size) {
 				signatureCounts[claim.Proof.Index]++
 			}
 		}

@@ -64,5 +64,15 @@ func TestOldCancellationDoesNotStandForAnotherSpelling(t *testing.T) {
 		assert.CheckErrorText(t, err, "takes precedence")
 		_, err = proveType(unsignedID)
 		assert.CheckErrorText(t, err, "covers only the spelling")
+
+		log.AddEntries(cluster.ListActivationEntries(protocol.BlockVersion6)...)
+		view = log.Publish()
+		client := cluster.NewClient(logclient.Options{})
+		_, err = client.FindRequest(t.Context(), signedID, view.Size)
+		assert.CheckErrorText(t, err, "signed which spelling")
+		cluster.Serve(protocol.AllParties, view)
+		if entry, err := client.FindRequest(t.Context(), strings.ToUpper(signedID), view.Size); entry != nil || err != nil {
+			t.Errorf("another spelling has the entry %v and the error %v, expected neither", entry, err)
+		}
 	})
 }

@@ -14,6 +14,7 @@ import (
 
 // FindRequest returns the proven request entry of requestID, or nil if the tree of the given size has none. For nil, three
 // parties, of which one is honest, have each signed that, or proven a cancellation or another spelling. It never permits a reissue.
+// From block version 6 on, every party can sign that such an entry owns a UUID, so a proof without that signature no longer counts.
 func (c *Client) FindRequest(ctx context.Context, requestID string, size uint64) (*ChainEntry, error) {
 	// One proof suffices, and a poll would wait for each party that has stopped.
 	entry, err := fetchFromAny(ctx, c, Sources{}, func(ctx context.Context, source *party) (*ChainEntry, error) {
@@ -28,32 +29,40 @@ func (c *Client) FindRequest(ctx context.Context, requestID string, size uint64)
 	if err == nil && entry != nil {
 		return entry, nil
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	pollCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answers := fetchFromAll(ctx, c, func(ctx context.Context, source *party) (*ChainEntry, error) {
+	answers := fetchFromAll(pollCtx, c, func(ctx context.Context, source *party) (*ownerClaim, error) {
 		owner, err := c.fetchOwnerOrAbsence(ctx, source, requestID, size)
-		if owner == nil || err != nil {
-			return nil, err
-		}
-		entry := owner.matchRequest(requestID)
-		if entry != nil {
+		if err == nil && owner != nil && owner.matchRequest(requestID) != nil {
 			cancel()
 		}
-		return entry, nil
+		return owner, err
 	})
 	var failures []error
-	for _, answer := range answers {
-		if answer.Err != nil {
+	var unsignedCount int
+	for witness, answer := range answers {
+		switch owner := answer.Value; {
+		case answer.Err != nil:
 			failures = append(failures, answer.Err)
-		} else if answer.Value != nil {
-			return answer.Value, nil
+		case owner == nil:
+		case owner.matchRequest(requestID) != nil:
+			return owner.matchRequest(requestID), nil
+		case !owner.isConclusive(requestID) && !c.isClaimSigned(owner, witness, requestID, size):
+			unsignedCount++
 		}
 	}
-	if len(answers)-len(failures) < protocol.WeakQuorum {
+	switch answerCount := len(answers) - len(failures); {
+	case answerCount < protocol.WeakQuorum:
 		return nil, fmt.Errorf("fewer than %d parties answered the lookup of request_id %q with a signed absence, which parties of the fourth version cannot do:\n%w",
 			protocol.WeakQuorum, requestID, errors.Join(failures...))
+	case answerCount-unsignedCount >= protocol.WeakQuorum:
+		return nil, nil
 	}
-	return nil, nil
+	summary, err := c.fetchSignedSummary(ctx, size)
+	if err == nil && summary.RulesVersion >= protocol.BlockVersion6 {
+		err = fmt.Errorf("fewer than %d parties signed which spelling of request_id %q is logged; check for a proxy in front of /lookup/", protocol.WeakQuorum, requestID)
+	}
+	return nil, err
 }
 
 // ProvenEntry is a log entry with its inclusion proof.

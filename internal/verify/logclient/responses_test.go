@@ -11,7 +11,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/purlane/custody/internal/governance"
@@ -93,7 +92,7 @@ func (f *responseFixture) runReaders(t *testing.T, route string, rewrite func([]
 		}
 		return &http.Response{StatusCode: statusCode, Body: io.NopCloser(bytes.NewReader(body))}, request.Context().Err()
 	})}
-	synctest.Test(t, func(t *testing.T) {
+	logtest.Simulate(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
 		f.callReaders(ctx, t, options)

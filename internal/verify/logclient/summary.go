@@ -17,7 +17,16 @@ import (
 //
 // While too few parties serve summaries, it verifies every proposal instead.
 func (c *Client) fetchSummary(ctx context.Context, checkpoint receipt.Checkpoint) (*governance.Summary, error) {
-	origin, size := c.policy.Log.Name, checkpoint.Size
+	summary, err := c.fetchSignedSummary(ctx, checkpoint.Size)
+	if errors.Is(err, errUnsigned) {
+		return c.summarizeGovernanceState(ctx, checkpoint)
+	}
+	return summary, err
+}
+
+// fetchSignedSummary is fetchSummary, but fails instead of reading the proposals.
+func (c *Client) fetchSignedSummary(ctx context.Context, size uint64) (*governance.Summary, error) {
+	origin := c.policy.Log.Name
 	answers := fetchFromAll(ctx, c, func(ctx context.Context, source *party) ([]governance.Summary, error) {
 		summary, err := fetchWhenPublished[governance.Summary](ctx, c, source, fmt.Sprintf("/proposals/%d?view=summary", size))
 		switch {
@@ -34,8 +43,6 @@ func (c *Client) fetchSummary(ctx context.Context, checkpoint receipt.Checkpoint
 		return a.Epoch == b.Epoch && a.RulesVersion == b.RulesVersion && slices.Equal(a.Voids, b.Voids)
 	})
 	switch {
-	case errors.Is(err, errUnsigned):
-		return c.summarizeGovernanceState(ctx, checkpoint)
 	case err != nil:
 		return nil, err
 	case agreed[0].RulesVersion > protocol.MaxBlockVersion:
