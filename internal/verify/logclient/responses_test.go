@@ -65,6 +65,8 @@ func newResponseFixture(t testing.TB) *responseFixture {
 	log.AddEntries(f.cluster.ApproveProposal(governance.ChangeMembers(f.cluster.Genesis, &next.Parties))...)
 	proof := log.AddEpochEntry(next)
 	f.view = log.Publish()
+	// The first lookup of a UUID opens an index, whose goroutines must not belong to one simulation.
+	fetchBody(f.view, "/lookup/request/"+cancelledUUID)
 	f.handler = logtest.RoutePrefix("/epochs/1", logtest.NewProofHandler(proof), f.view)
 	return f
 }
