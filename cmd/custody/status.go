@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"os"
-	"time"
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/operator/clusterstatus"
@@ -26,7 +25,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		return err
 	}
 	cluster := clusterstatus.FetchCluster(ctx, membership)
-	output := []byte(cluster.FormatText(time.Now(), c.AcknowledgeLoss))
+	output := []byte(cluster.FormatText(c.AcknowledgeLoss))
 	if c.JSON {
 		output = config.MarshalJSON(cluster)
 	}

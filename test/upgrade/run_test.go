@@ -93,6 +93,8 @@ type run struct {
 	startedAt time.Time
 	// firstHeight is that of the first block that the running cluster finalized.
 	firstHeight uint64
+	// discardedHeight is the last block that no party has, or 0.
+	discardedHeight uint64
 	// logs holds all lines of the replicas since the start.
 	logs cluster.FollowedLogs
 
@@ -127,6 +129,7 @@ func startRun(t testing.TB, profile profile) *run {
 	r.Cluster = cluster.Start(t, options)
 	r.waitUntilComplete(protocol.AllParties)
 	first := r.fetchReport(1)
+	r.discardedHeight = first.Storage.ArchivedHeight
 	r.startedAt, r.firstHeight, r.logs = time.Now(), first.Height, r.FollowLogs(t, protocol.AllParties)
 
 	var err error
@@ -181,6 +184,13 @@ func (r *run) fetchReport(id protocol.PartyID) (report *status.Report) {
 	return report
 }
 
+// lacksOnlyDiscardedBlocks covers a party that has discarded those blocks, and one that was rebuilt without them.
+func (r *run) lacksOnlyDiscardedBlocks(report *status.Report) bool {
+	store := report.Storage
+	hasDiscarded := store.ArchivedHeight == r.discardedHeight && store.MissingBlockCount == 0 && store.CorruptRangeCount == 0 && !store.IsJoiner
+	return r.discardedHeight > 0 && report.Ready && report.Recovery == status.RecoveryRejoined && (hasDiscarded || store.Gap == status.Gap{Height: r.discardedHeight})
+}
+
 // waitUntilComplete waits as an operator does before planned work.
 func (r *run) waitUntilComplete(parties protocol.PartySet) {
 	r.t.Helper()
@@ -194,7 +204,7 @@ func (r *run) waitUntilComplete(parties protocol.PartySet) {
 			if err := r.CheckParty(r.t.Context(), id); err != nil {
 				return err
 			}
-			if report := r.fetchReport(id); !report.Complete || !report.Contributing || report.IndexingOldUUIDs {
+			if report := r.fetchReport(id); !report.Complete && !r.lacksOnlyDiscardedBlocks(report) || !report.Contributing || report.IndexingOldUUIDs {
 				return fmt.Errorf("it reports %+v", report)
 			}
 			return nil

@@ -33,6 +33,8 @@ type PartyStatus struct {
 	URL    string           `json:"public_url"`
 	Report *status.Report   `json:"report,omitempty"`
 	Error  string           `json:"error,omitempty"`
+	// receivedAt is the time of the answer, which a silent party does not delay.
+	receivedAt time.Time
 }
 
 // IsReady reports whether the party says that it has caught up and has a signer.
@@ -55,6 +57,7 @@ func FetchCluster(ctx context.Context, membership *protocol.Membership) *Cluster
 			if party.Report, err = FetchReport(ctx, party.URL, id); err != nil {
 				party.Error = err.Error()
 			}
+			party.receivedAt = time.Now()
 		})
 	}
 	requests.Wait()

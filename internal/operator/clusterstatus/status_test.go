@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
@@ -45,7 +46,7 @@ func TestTableSurvivesLyingParties(t *testing.T) {
 		membership.GetParty(id).PublicURL = server.URL
 	}
 
-	text := FetchCluster(t.Context(), membership).FormatText(time.Now(), "")
+	text := FetchCluster(t.Context(), membership).FormatText("")
 	for _, expected := range []string{
 		`(?m)^party-2 +ready +active +100 +0 .* 3 +0$`,
 		`(?m)^party-3 +not voting `,
@@ -74,16 +75,16 @@ func TestPlannedWorkWaitsForOldMessages(t *testing.T) {
 	for i := range cluster {
 		cluster[i].Party, cluster[i].Report = protocol.PartyID(i+1), &status.Report{Ready: true, Recovery: "rejoined", Complete: true}
 	}
-	if text := cluster.FormatText(time.Now(), ""); !strings.Contains(text, "\nPlanned work may start.\n") {
+	if text := cluster.FormatText(""); !strings.Contains(text, "\nPlanned work may start.\n") {
 		t.Errorf("the output for seven complete parties is:\n%s", text)
 	}
 	cluster[2].Report.Problems = status.Diagnosis{{Party: 3, Cause: status.CauseNoSigner}}
-	if text := cluster.FormatText(time.Now(), ""); !strings.Contains(text, "\nPlanned work must wait for party-3.\n") {
+	if text := cluster.FormatText(""); !strings.Contains(text, "\nPlanned work must wait for party-3.\n") {
 		t.Errorf("the output for a party without a signer is:\n%s", text)
 	}
 	cluster[2].Report.Problems = nil
 	cluster[2].Report.Complete, cluster[4].Report = false, nil
-	if text := cluster.FormatText(time.Now(), ""); !strings.Contains(text, "\nPlanned work must wait for party-3, party-5.\n") {
+	if text := cluster.FormatText(""); !strings.Contains(text, "\nPlanned work must wait for party-3, party-5.\n") {
 		t.Errorf("the output for an incomplete and an unreachable party is:\n%s", text)
 	}
 }
@@ -95,7 +96,7 @@ func TestPlannedWorkWaitsForRefresh(t *testing.T) {
 			cluster[i].Party = protocol.PartyID(i + 1)
 			cluster[i].Report = &status.Report{Ready: true, Recovery: "rejoined", Complete: true, PendingEpoch: uint32(epoch)}
 		}
-		if text := cluster.FormatText(time.Now(), ""); !strings.Contains(text, expected) {
+		if text := cluster.FormatText(""); !strings.Contains(text, expected) {
 			t.Errorf("the output for the pending epoch %d lacks %q:\n%s", epoch, expected, text)
 		}
 	}
@@ -110,7 +111,7 @@ func TestRestartsDoNotWaitForJoiners(t *testing.T) {
 	requireLines := func(expected ...string) {
 		t.Helper()
 		for _, line := range expected {
-			if text := cluster.FormatText(time.Now(), ""); !regexp.MustCompile(`(?m)^ *` + line).MatchString(text) {
+			if text := cluster.FormatText(""); !regexp.MustCompile(`(?m)^ *` + line).MatchString(text) {
 				t.Fatalf("the output lacks %q:\n%s", line, text)
 			}
 		}
@@ -139,7 +140,7 @@ func newRejoinedCluster(storage status.Storage) *Cluster {
 
 func TestIncompletenessDoesNotBlockRestarts(t *testing.T) {
 	for _, storage := range []status.Storage{{Archive: status.ArchiveUnconfigured}, {Archive: status.ArchiveVerifying}, {CorruptRangeCount: 1}} {
-		if text := newRejoinedCluster(storage).FormatText(time.Now(), ""); !strings.Contains(text, "party-7, except for restarts and upgrades.\n") {
+		if text := newRejoinedCluster(storage).FormatText(""); !strings.Contains(text, "party-7, except for restarts and upgrades.\n") {
 			t.Errorf("the output for the store %+v is:\n%s", storage, text)
 		}
 	}
@@ -162,8 +163,35 @@ func TestOnlyLossAtAllPartiesCanBeAcknowledged(t *testing.T) {
 	} {
 		cluster := newRejoinedCluster(status.Storage{Gap: status.Gap{Height: 65535}})
 		test.edit(cluster[protocol.PartyCount-1].Report)
-		if text := cluster.FormatText(time.Now(), test.acknowledgedLoss); strings.Contains(text, hint) != test.hasHint || strings.Contains(text, permission) != test.isPermitted {
+		if text := cluster.FormatText(test.acknowledgedLoss); strings.Contains(text, hint) != test.hasHint || strings.Contains(text, permission) != test.isPermitted {
 			t.Errorf("%s: expected hasHint %t and isPermitted %t in:\n%s", name, test.hasHint, test.isPermitted, text)
 		}
 	}
+}
+
+// transportFunc answers HTTP requests without a network.
+type transportFunc func(*http.Request) (*http.Response, error)
+
+func (f transportFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
+
+func TestSilentPartyDoesNotAgeOtherBlocks(t *testing.T) {
+	defer func() { httpClient.Transport = nil }()
+	httpClient.Transport = transportFunc(func(request *http.Request) (*http.Response, error) {
+		if request.URL.Host != "party-1" {
+			<-request.Context().Done()
+			return nil, request.Context().Err()
+		}
+		response := httptest.NewRecorder()
+		err := json.NewEncoder(response).Encode(status.Report{Party: 1, BlockTimestampMS: uint64(time.Now().UnixMilli() - 200)})
+		return response.Result(), err
+	})
+	synctest.Test(t, func(t *testing.T) {
+		membership := new(protocol.Membership)
+		for _, id := range protocol.AllParties.ListMembers() {
+			membership.GetParty(id).PublicURL = "http://" + id.String()
+		}
+		if text := FetchCluster(t.Context(), membership).FormatText(""); !regexp.MustCompile(`(?m)^party-1 .* 200ms `).MatchString(text) {
+			t.Errorf("party-1 lacks the block age of 200ms:\n%s", text)
+		}
+	})
 }

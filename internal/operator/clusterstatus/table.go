@@ -33,7 +33,7 @@ var suspicions = []struct {
 // FormatText returns a table of the parties, followed by their errors, their
 // suspicions of each other, their unfinished ceremonies and the diagnosis.
 // acknowledgedLoss is the value of --acknowledge-loss, or empty.
-func (c *Cluster) FormatText(now time.Time, acknowledgedLoss string) string {
+func (c *Cluster) FormatText(acknowledgedLoss string) string {
 	var text bytes.Buffer
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "PARTY\tSTATE\tRECOVERY\tHEIGHT\tLAG\tBLOCK AGE\tENTRIES\tKEYS\tSIGNERS\tVERSION\tEPOCH\tSUPPORTED RULES")
@@ -48,7 +48,7 @@ func (c *Cluster) FormatText(now time.Time, acknowledgedLoss string) string {
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%s\t%d\t%d\t%d\t%s\t%d\t%d\n", party.Party,
 			describeState(report, diagnosis.FindProblem(party.Party).Cause), cmp.Or(escapeText(report.Recovery), "-"),
-			report.Height, clusterHeight-min(report.Height, clusterHeight), formatBlockAge(report, now),
+			report.Height, clusterHeight-min(report.Height, clusterHeight), formatBlockAge(report, party.receivedAt),
 			report.TreeSize, report.KeyCount, report.SignerCount, escapeText(report.Version), report.Epoch, report.SupportedRulesVersion)
 	}
 	table.Flush()
@@ -126,11 +126,11 @@ func describeState(report *status.Report, cause status.Cause) string {
 	return "ready"
 }
 
-func formatBlockAge(report *status.Report, now time.Time) string {
+func formatBlockAge(report *status.Report, receivedAt time.Time) string {
 	if report.BlockTimestampMS == 0 {
 		return "-"
 	}
-	return now.Sub(time.UnixMilli(int64(report.BlockTimestampMS))).Round(100 * time.Millisecond).String()
+	return receivedAt.Sub(time.UnixMilli(int64(report.BlockTimestampMS))).Round(100 * time.Millisecond).String()
 }
 
 func (c *Cluster) describeSuspicions() []string {
