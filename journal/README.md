@@ -77,6 +77,8 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [The admission stage against stock net/http](gateway-stock-server.md)
 - [Six gateway tests of the release, and two flaky tests](removed-gateway-tests.md)
 - [What the fixes after the third version cost together](cost-of-the-fixes.md)
+- [One budget for the gateway's calls and connections](gateway-memory.md)
+- [One set of checks for files and the API](shared-payout-checks.md)
 
 ## Storage and the public log
 
@@ -105,6 +107,9 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Auditing from a checkpoint](audit-from-checkpoint.md)
 - [Readers that do not pay for history](readers-without-history.md)
 - [Ten thousand monitors](ten-thousand-monitors.md)
+- [Completeness from evidence](completeness-from-evidence.md)
+- [The index of the old UUIDs](old-uuid-index.md)
+- [Answers that no proof covers, and rows that arrive late](signed-answers-for-readers.md)
 
 ## Operating
 
@@ -119,6 +124,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [One guide for each role](role-guides.md)
 - [Rewriting the reference pages](reference-pages.md)
 - [Rewriting the design pages](design-pages.md)
+- [The rules of block version 6](version-6.md)
 
 ## Tests and measurements
 
@@ -155,6 +161,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Figures of earlier builds](earlier-figures.md)
 - [Rehearsing 100,000 private payouts a second](target-rehearsal.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Forced faults, and power losses in virtual time](chance-failures-forced.md)
 
 ## Reviews
 
