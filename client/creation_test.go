@@ -125,6 +125,20 @@ func TestCreationWithoutARootEndsAsUnavailable(t *testing.T) {
 	requireCode(t, AsError(err), CodeUnavailable)
 }
 
+// The root never comes, so only the short wait lets the parties get fewer envelopes than fit the timeout.
+func TestKeyWithoutARootDelaysOtherResultsOnlyBriefly(t *testing.T) {
+	c := startClusterWithNamespace(t)
+	c.mutex.Lock()
+	c.pendingRootCount = math.MaxInt
+	c.mutex.Unlock()
+	results := assert.RequireValue(c.client.CreateKeys(t.Context(), []string{"outside", testPrefix + "a"}))
+	requireCode(t, results[0].Err, CodeForbidden)
+	requireCode(t, results[1].Err, CodeUnavailable)
+	if count := c.countEnvelopes(); count > 5 {
+		t.Errorf("the parties got %d envelopes, expected at most the 5 of one second", count)
+	}
+}
+
 func TestCreationBeforeTheRulesIsRefusedWithoutAnEnvelope(t *testing.T) {
 	c := startCluster(t)
 	c.setRules(protocol.AllParties&^firstTwo, protocol.BlockVersion4)

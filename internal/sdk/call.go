@@ -16,6 +16,10 @@ import (
 // for admission, so that a call that is sent has the time to finish.
 const signingAllowance = 2 * time.Second
 
+// getShortWait returns how long one request may wait for an archive or a root while it delays the
+// results of others. It is a second with the usual timeout.
+func (e *Engine) getShortWait() time.Duration { return e.config.CallTimeout / 9 }
+
 // A call is the requests that one caller waits for.
 type call struct {
 	// ctx is the caller's.

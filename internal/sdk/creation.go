@@ -22,7 +22,8 @@ var errRulesNotActive = &RefusalError{
 }
 
 // CreateKeys is RunCall for the activation of derived keys. A result has Key in place of Receipt.
-// Within the timeout of one call, it repeats the requests whose namespace still lacks its root.
+// It repeats the requests whose namespace still lacks its root: for the timeout of one call if
+// all do, and otherwise only for the short wait.
 func (e *Engine) CreateKeys(ctx context.Context, keyIDs []string) ([]Result, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -38,6 +39,7 @@ func (e *Engine) CreateKeys(ctx context.Context, keyIDs []string) ([]Result, err
 	for position := range open {
 		open[position] = position
 	}
+	startedAt := time.Now()
 	for isFirst := true; len(open) > 0; isFirst = false {
 		requests := make([]Request, len(open))
 		for i, position := range open {
@@ -48,7 +50,9 @@ func (e *Engine) CreateKeys(ctx context.Context, keyIDs []string) ([]Result, err
 		if err != nil && isFirst {
 			return nil, err
 		}
-		if open = recordKeyResults(results, open, answers); len(open) > 0 && wait.SleepFor(ctx, health.RetryInterval) != nil {
+		open = recordKeyResults(results, open, answers)
+		hasDelayedOthers := len(open) < len(keyIDs) && time.Since(startedAt) >= e.getShortWait()
+		if len(open) == 0 || hasDelayedOthers || wait.SleepFor(ctx, health.RetryInterval) != nil {
 			break
 		}
 	}
@@ -56,8 +60,12 @@ func (e *Engine) CreateKeys(ctx context.Context, keyIDs []string) ([]Result, err
 }
 
 // recordKeyResults stores answers[i] at positions[i], and returns the positions that wait for a root.
+// An undecided repetition keeps the earlier error, which names the cause.
 func recordKeyResults(results []Result, positions []int, answers []Result) (pending []int) {
 	for i, answer := range answers {
+		if !answer.isDecided() && results[positions[i]].Err != nil {
+			continue
+		}
 		if refusal, isRefusal := errors.AsType[*RefusalError](answer.Err); isRefusal && refusal.Cause == wire.Refusal_CAUSE_ROOT_PENDING {
 			// Unlike the refusal's code, an ordinary error tells the caller to retry.
 			answer.Err, pending = errors.New(refusal.Detail), append(pending, positions[i])

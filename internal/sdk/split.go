@@ -19,12 +19,8 @@ import (
 // The first envelope can still log a request that a part has refused. Such a request goes back to the first
 // envelope, whose outcome then decides it. If that takes long, the request's outcome is reported as unknown.
 
-const (
-	// maxOldCost bounds the old requests that wait. Further ones get errTooManyOld, since their credits would delay new payouts.
-	maxOldCost = credit.MaxCallCost
-	// A refusal of the fresh part waits for the first envelope for 1/refusalWaitDivisor of the call's timeout.
-	refusalWaitDivisor = 9
-)
+// maxOldCost bounds the old requests that wait. Further ones get errTooManyOld, since their credits would delay new payouts.
+const maxOldCost = credit.MaxCallCost
 
 var (
 	errTooManyOld         = errors.New("too many requests of this client wait for old log entries")
@@ -83,7 +79,7 @@ func (v *envelope) submitAfterSplit() {
 		freshPart := v.takePart(fresh)
 		freshPart.releaseBytes = v.releaseBytes
 		freshPart.runUntilEnded()
-		defer time.AfterFunc(v.engine.config.CallTimeout/refusalWaitDivisor, func() {
+		defer time.AfterFunc(v.engine.getShortWait(), func() {
 			v.resolvePositions(fresh, false, func(int) Result { return Result{Err: errUnconfirmedRefusal} })
 		}).Stop()
 	}

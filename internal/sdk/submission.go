@@ -96,7 +96,9 @@ func runSubmission(sent *envelope, current *epoch) {
 }
 
 func (s *submission) startSigning(positions []uint32) {
-	s.workers.Go(s.signTreeHead)
+	if s.kind != protocol.KindAllowances {
+		s.workers.Go(s.signTreeHead)
+	}
 	if s.kind == protocol.KindRequests {
 		s.workers.Go(func() { s.signPositions(positions) })
 	}

@@ -36,6 +36,9 @@ type Task struct {
 	failedParties protocol.PartySet
 	retryAt       time.Time
 	backoff       wait.Backoff
+	// earlyRefusers have refused before dueAt. That is correct if the outcome leaves nothing to
+	// sign, so it counts as a fault only once other parties have done the task.
+	earlyRefusers protocol.PartySet
 }
 
 // Cause says why a session was started.
@@ -155,15 +158,27 @@ func (s *Scheduler) HandleResult(now time.Time, id protocol.PartyID, sessionID u
 			s.getParty(id).credit += session.Task.getCost()
 		}
 	}
-	if !slices.Contains(session.Task.sessions, session) {
+	task := session.Task
+	if !slices.Contains(task.sessions, session) {
 		return nil, false
 	}
 	if isRefusal {
-		s.ReportFault(now, id, FaultRefusal)
+		if task.dueAt.IsZero() {
+			task.earlyRefusers = task.earlyRefusers.With(id)
+		} else {
+			s.ReportFault(now, id, FaultRefusal)
+		}
 		s.RejectSession(now, session, protocol.NewPartySet(id))
 		return nil, false
 	}
-	return session, session.pendingSigners == 0
+	if session.pendingSigners != 0 {
+		return session, false
+	}
+	for _, refuser := range task.earlyRefusers.ListMembers() {
+		s.ReportFault(now, refuser, FaultRefusal)
+	}
+	task.earlyRefusers = 0
+	return session, true
 }
 
 // IsSessionPending reports whether a result of the session is still expected.

@@ -387,3 +387,26 @@ func TestLargeTaskAvoidsThePoolsOfSmallerJobs(t *testing.T) {
 		t.Errorf("task size is %d and parties 1 and 2 spent %v nonces, expected 256 and only those of the log key's tasks", size, counts)
 	}
 }
+
+func TestRefusalBeforeTheOutcomeIsAFaultOnlyIfOthersDoTheTask(t *testing.T) {
+	for _, isDone := range []bool{false, true} {
+		m := newModel(t)
+		task := &Task{Holders: protocol.AllParties, Threshold: protocol.Quorum, NonceCount: 1}
+		m.AddTask(task)
+		refused := m.Schedule(m.now).Sessions[0]
+		refuser := refused.Jobs[0].Party
+		m.HandleResult(m.now, refuser, refused.ID, true)
+		output := m.Schedule(m.now)
+		if isDone {
+			m.MarkDue(m.now, task)
+			for _, job := range output.Sessions[0].Jobs {
+				m.HandleResult(m.now, job.Party, output.Sessions[0].ID, false)
+			}
+		}
+		m.RemoveTask(task)
+		faults := append(output.Faults, m.Schedule(m.now).Faults...)
+		if slices.Equal(faults, []Fault{{refuser, FaultRefusal}}) != isDone || len(faults) > 1 {
+			t.Errorf("the faults are %v, expected one of %s only if the task is done: %t", faults, refuser, isDone)
+		}
+	}
+}
