@@ -185,7 +185,7 @@ func (c *submitCommand) Run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, c.Timeout, errors.New("timed out"))
 	defer cancel()
-	index, err := submit.SubmitAndGetIndex(ctx, membership, proposal, approvals)
+	index, err := submitProposal(ctx, membership, proposal, approvals)
 	if err != nil {
 		return governance.AddRemedy(err)
 	}

@@ -2,11 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/operator/clusterstatus"
+	"github.com/purlane/custody/internal/operator/submit"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -98,4 +100,29 @@ func checkNoPartyWentBack(ctx context.Context, membership *protocol.Membership, 
 		return nil
 	}
 	return fmt.Errorf("nothing was submitted, because the proposal does not exclude these parties; upgrade them and submit it again:\n%s", readiness.Describe(outdated))
+}
+
+// submitProposal ends early once five parties report rules that lack an operation of proposal. A replica of an earlier
+// release cannot parse such a proposal, and so gives no decision. The reports delay no other submission.
+func submitProposal(ctx context.Context, membership *protocol.Membership, proposal *governance.Proposal, approvals []governance.Approval) (index uint64, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if blockVersion := proposal.GetFirstRules(); proposal.ActivatedVersion == 0 && blockVersion > membership.GetFirstRules() {
+		go func() {
+			earlierCount := 0
+			for _, party := range clusterstatus.FetchCluster(ctx, membership) {
+				if party.Report != nil && party.Report.RulesVersion < blockVersion {
+					earlierCount++
+				}
+			}
+			if earlierCount >= protocol.Quorum {
+				cancel(fmt.Errorf("%w: it needs block version %d; submit it again after the activation", submit.ErrRulesNotActive, blockVersion))
+			}
+		}()
+	}
+	index, err = submit.SubmitAndGetIndex(ctx, membership, proposal, approvals)
+	if cause := context.Cause(ctx); err != nil && errors.Is(cause, submit.ErrRulesNotActive) {
+		return 0, cause
+	}
+	return index, err
 }

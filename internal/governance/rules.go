@@ -53,14 +53,24 @@ func (s *State) StartRules(blockVersion uint8) error {
 // rules lack. Under those rules, it is a proposal that cannot be parsed.
 func (s *State) CheckKinds(proposal *Proposal) error {
 	for i := range proposal.Operations {
-		spec := kindSpecs[proposal.Operations[i].Kind]
-		blockVersion := max(spec.firstRules, proposal.ActivatedVersion)
-		if proposal.Operations[i].namesNamespace() {
-			blockVersion = max(blockVersion, kindSpecs[KindCreateNamespace].firstRules)
-		}
-		if blockVersion > s.rulesVersion {
-			return fmt.Errorf("operation %d (%s) needs block version %d, which the cluster has not reached", i+1, spec.name, blockVersion)
+		if blockVersion := max(proposal.Operations[i].getFirstRules(), proposal.ActivatedVersion); blockVersion > s.rulesVersion {
+			return fmt.Errorf("operation %d (%s) needs block version %d, which the cluster has not reached", i+1, proposal.Operations[i].Kind, blockVersion)
 		}
 	}
 	return nil
+}
+
+func (o *Operation) getFirstRules() uint8 {
+	if o.namesNamespace() {
+		return max(kindSpecs[o.Kind].firstRules, kindSpecs[KindCreateNamespace].firstRules)
+	}
+	return kindSpecs[o.Kind].firstRules
+}
+
+// GetFirstRules returns the lowest block version whose rules have all operations of the proposal, or 0 if that is below 3.
+func (p *Proposal) GetFirstRules() (blockVersion uint8) {
+	for i := range p.Operations {
+		blockVersion = max(blockVersion, p.Operations[i].getFirstRules())
+	}
+	return blockVersion
 }

@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -104,7 +105,7 @@ func writePartyFiles(directory string, genesis *protocol.Membership, options Par
 			return nil, err
 		}
 	}
-	if err := CreatePublicFile(filepath.Join(directory, GenesisFileName), config.MarshalGenesis(genesis)); err != nil {
+	if err := installGenesisFile(directory, genesis); err != nil {
 		return nil, err
 	}
 	if files.Replica != nil && prepareReplica != nil {
@@ -123,6 +124,32 @@ func writePartyFiles(directory string, genesis *protocol.Membership, options Par
 		createdPaths = append(createdPaths, path)
 	}
 	return files, nil
+}
+
+// installGenesisFile writes the genesis file in directory, or updates one of the same cluster and history. Two files
+// of one epoch can differ in their bytes, because each party has its own proof of an epoch.
+func installGenesisFile(directory string, genesis *protocol.Membership) error {
+	path := filepath.Join(directory, GenesisFileName)
+	existing, err := config.LoadGenesis(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return config.CreateFile(path, config.MarshalGenesis(genesis), config.PublicMode)
+	case err != nil:
+		return fmt.Errorf("%w; move that file away, and repeat the command", err)
+	case config.ComputeFingerprint(existing) != config.ComputeFingerprint(genesis):
+		return fmt.Errorf("%s is of another cluster, with the fingerprint %s; check --dir and --genesis", path, config.ComputeFingerprint(existing))
+	case existing.Epoch > genesis.Epoch:
+		return fmt.Errorf("%s is at epoch %d, and --genesis only at epoch %d; pass the later file", path, existing.Epoch, genesis.Epoch)
+	}
+	for epoch := existing; epoch.Epoch > 0; epoch = epoch.Previous {
+		if !bytes.Equal(epoch.Entry, genesis.GetEpoch(epoch.Epoch).Entry) {
+			return fmt.Errorf("%s and --genesis prove different members for epoch %d; keep both files, and tell the other operators", path, epoch.Epoch)
+		}
+	}
+	if existing.Epoch == genesis.Epoch {
+		return nil
+	}
+	return config.ReplacePublicFile(path, config.MarshalGenesis(genesis))
 }
 
 // BuildPartyFiles returns the configuration for the secrets in directory, after
@@ -253,7 +280,7 @@ func ConfigureGateway(directory string, genesis *protocol.Membership, policy []b
 	} else if err != nil {
 		return err
 	}
-	if err := CreatePublicFile(filepath.Join(directory, GenesisFileName), config.MarshalGenesis(genesis)); err != nil {
+	if err := installGenesisFile(directory, genesis); err != nil {
 		return err
 	}
 	if err := CreatePublicFile(filepath.Join(directory, PolicyFileName), policy); err != nil {
