@@ -46,5 +46,5 @@ The other 17 returns followed absences of 2.1 to 6.8 s, and stalled for 0.35 to 
 
 At 100,000 payouts/s on 1 Gbit/s, a pair now catches up from a pause of 15 s in 2.3 to 3.8 s, and a failure 4 s after its return [misses nothing](../returning-parties.md).
 
-**Test.** `TestChangingPairsKeepPromisedLatency` runs `random-pairs`, and is an expected failure that depends on timing. At its 1,000 payouts/s, the bug can show only on a slow host: one run on two cores had a worst window of 823 ms. `BenchmarkFaults` runs 12,000/s, and requires the return bound at each step.
+**Test.** `TestLongAbsenceOnLimitedLinksKeepsPromisedLatency` shows the floor on any host: two runs stalled for 6.4 and 6.6 s after 16 s on 12 Mbit/s. `TestChangingPairsKeepPromisedLatency` runs `random-pairs`, and is an expected failure that depends on timing. At its 1,000 payouts/s, the bug can show only on a slow host: one run on two cores had a worst window of 823 ms. `BenchmarkFaults` runs 12,000/s, and requires the return bound at each step.
 The test once required 2 s of a pair that had missed 3.2 MB on 12 Mbit/s, which that link cannot carry. That scenario now tests [the speed of the catch-up](slow-link-catch-up.md).

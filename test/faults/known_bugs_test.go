@@ -45,6 +45,14 @@ func TestChangingPairsKeepPromisedLatency(t *testing.T) {
 	suite.ExpectFailure(t, suite.KnownBug{Name: "changing-pairs", DependsOnTiming: true}, func() error { return checkPromisedLatency(result) })
 }
 
+// The pair misses 6.4 MB, which its links carry in over 4 s on any host.
+func TestLongAbsenceOnLimitedLinksKeepsPromisedLatency(t *testing.T) {
+	limited := newScheduleScenario("return-16s", time.Second)
+	limited.limitsBandwidth = true
+	result := measureScenario(t, limited, testProfile.rate)
+	suite.ExpectFailure(t, suite.KnownBug{Name: "changing-pairs"}, func() error { return checkPromisedLatency(result) })
+}
+
 func TestSingleCallsUnderFaultsKeepPromisedLatency(t *testing.T) {
 	single := newScheduleScenario("random-pairs-fast", 15*time.Second)
 	single.faultyParties, single.usesGateway = firstLeaders, true
