@@ -63,7 +63,7 @@ func (p *phase) checkServing() error {
 
 func (p *phase) getLocalState() heartbeat.LocalState {
 	if p.epoch == nil {
-		return heartbeat.LocalState{PartyRulesVersion: protocol.MaxBlockVersion, IsIndexingOldUUIDs: p.store == nil || p.store.IsIndexingOldUUIDs()}
+		return heartbeat.LocalState{PartyRulesVersion: protocol.MaxBlockVersion, IsIndexingOldUUIDs: p.store != nil && p.store.IsIndexingOldUUIDs()}
 	}
 	return p.epoch.GetLocalState()
 }

@@ -40,8 +40,11 @@ type oldUUIDIndex struct {
 	isBuiltInBackground bool
 }
 
-// IsIndexingOldUUIDs reports whether the rules of block version 6 would make this store's lookups wait for that index or for peers.
-func (x *requestIndex) IsIndexingOldUUIDs() bool { return !x.oldUUIDs.isCurrent.Load() }
+// IsIndexingOldUUIDs reports whether the activation of block version 6 should wait for this store's index. It is false
+// after the activation, so that a replica which restarts does not seem too old for the rules.
+func (x *requestIndex) IsIndexingOldUUIDs() bool {
+	return !x.oldUUIDs.isCurrent.Load() && !x.oldUUIDs.isRequired.Load()
+}
 
 // isOldUUIDIndexIntact reports whether a search of the index is expected to succeed.
 func (x *requestIndex) isOldUUIDIndexIntact() bool {

@@ -111,7 +111,7 @@ func (l *oldUUIDLog) startIndexingStore(directory string) *Store {
 	store := l.openIndexingStore(directory, Options{})
 	assert.RequireNoError(l.t, store.Start())
 	waitUntil(l.t, func() error {
-		if store.IsIndexingOldUUIDs() {
+		if !store.oldUUIDs.isCurrent.Load() {
 			return errors.New("the store is indexing the old UUIDs")
 		}
 		return nil
@@ -256,7 +256,7 @@ func TestJoinerFindsOldUUIDs(t *testing.T) {
 	}
 	early := joiner.ProbeRequests(l.ids)
 	earlyQuestion := getQuestion(early)
-	earlyAnswer := askPeer(earlyQuestion)
+	earlyAnswer, wasIndexing := askPeer(earlyQuestion), joiner.IsIndexingOldUUIDs()
 
 	l.appendBlock(joiner, protocol.BlockVersion6, newRulesEntry(protocol.BlockVersion6))
 	probe := joiner.ProbeRequests(l.ids)
@@ -270,8 +270,8 @@ func TestJoinerFindsOldUUIDs(t *testing.T) {
 	joiner.AddAnswer(probe, askPeer(getQuestion(probe)))
 	assert.RequireNoError(t, joiner.CompleteProbe(t.Context(), probe, 0, ReachHolders))
 	l.requireOwners(joiner, probe)
-	if searchCount != 0 || !joiner.IsIndexingOldUUIDs() {
-		t.Errorf("the joiner has sent %d searches besides its question, and is indexing: %t", searchCount, joiner.IsIndexingOldUUIDs())
+	if searchCount != 0 || joiner.isOldUUIDIndexIntact() || !wasIndexing || joiner.IsIndexingOldUUIDs() {
+		t.Errorf("the joiner has sent %d searches besides its question; it reported indexing before the activation: %t, and after it: %t", searchCount, wasIndexing, joiner.IsIndexingOldUUIDs())
 	}
 	joiner.AddAnswer(early, earlyAnswer)
 	l.requireOwners(joiner, early)
