@@ -26,3 +26,17 @@ A call's reservation counts twice, because the SDK copies each request, and an a
 
 The sum is at most 1,400 MiB. The gateway makes room by closing the connection that has been unused for longest. Calls and their connections may take 90% of the sum, and a further call gets `overloaded`.
 The other 10% lets a new connection send its request before it is the oldest.
+
+## Peaks
+
+Each run had a cluster, a gateway and its callers on three cores. The callers first made one call on each connection. They then repeated calls for 25 s, during 18 s of which three parties were paused.
+The figures are peak resident memory in single runs, without a cgroup limit.
+
+| Callers | After the first calls | After the stall | Calls without a response in the stall |
+|---|--:|--:|--:|
+| 18,900 HTTP/2 connections, messages of 16 KiB | 1,740 MiB | 1,847 MiB | 32,944 of 82,702 |
+| 18,900 HTTP/2 connections, two small calls on each | 1,357 MiB | 1,706 MiB | 4,518 of 152,168 |
+| 8 HTTP/2 connections, 9,000 small calls on each | 73 MiB | 1,785 MiB | 1,773 of 251,363 |
+| 18,900 HTTP/1.1 connections with TLS, messages of 16 KiB | 1,330 MiB | 1,791 MiB | 8,864 of 91,777 |
+
+A tester had measured 5.8 GB for 18,900 such connections as in the first row. The last column mixes closed connections with the callers' own timeouts on saturated cores, which were not counted apart.

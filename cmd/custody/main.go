@@ -178,6 +178,7 @@ func runCommand(arguments []string) int {
 	isServer := slices.Contains(serverCommands, command.Command())
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: options.LogLevel}))
 	if isServer {
+		process.DeferHangup()
 		var flushLog func()
 		logger, flushLog = serverlog.Start(options.LogLevel)
 		defer flushLog()

@@ -39,3 +39,18 @@ func TestDecodedRequestRetainsOnlyItsPartOfAnApproval(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedApprovalsAreAnError(t *testing.T) {
+	const repeated = `{"approvals":[],"approvals":null,`
+	s, _ := startLogServer(t)
+	for _, call := range [][3]string{
+		{"/v1/sign", repeated + validRequest[1:], "invalid_request"},
+		{"/v1/sign-batch", repeated + wrapBatch(validRequest)[1:], "invalid_request"},
+		{"/v1/sign-batch", `{"approvals":[],` + wrapBatch(repeated+validRequest[1:], `{"approvals":[],`+validRequest[1:])[1:], "invalid_request ok"},
+		{"/v1/payouts", repeated + wrapPayouts(formatPayout("b"))[1:], "invalid_request"},
+	} {
+		if codes := s.postBody(call[0], call[1]).listCodes(); codes != call[2] {
+			t.Errorf("%s with %s: codes are %s, expected %s", call[0], call[1], codes, call[2])
+		}
+	}
+}

@@ -187,15 +187,12 @@ func (t *approverTable) collectAnswers(ctx context.Context, q *inquiry, approval
 	}
 }
 
-// addApprovals returns request with the services' approvals after those of its own that cover it.
+// addApprovals returns request with the services' approvals and those of its own that cover it. If they exceed
+// client.MaxApprovals, it omits its own that expire first.
 func (q *inquiry) addApprovals(request client.Request) client.Request {
-	if len(request.Approvals) == 0 {
-		request.Approvals = slices.Clip(q.approvals)
-		return request
-	}
 	own := slices.DeleteFunc(slices.Clone(request.Approvals), func(candidate *client.Approval) bool { return !q.isCoveredBy(candidate) })
-	request.Approvals = append(own, q.approvals...)
-	request.Approvals = request.Approvals[:min(len(request.Approvals), client.MaxApprovals)]
+	slices.SortStableFunc(own, func(a, b *client.Approval) int { return b.GetExpiry().Compare(a.GetExpiry()) })
+	request.Approvals = slices.Concat(q.approvals, own[:min(len(own), client.MaxApprovals-len(q.approvals))])
 	return request
 }
 

@@ -215,3 +215,14 @@ func formatCodes(results []client.Result) string {
 	}
 	return strings.Join(codes, " ")
 }
+
+func TestExpiredApprovalsDisplaceNoValidOne(t *testing.T) {
+	request := buildEuroRequest("new", "key-0", 101)
+	ofPerson, ofService := approveMessage(request.Message), approveMessage(request.Message)
+	expired := approval.Sign(ed25519.NewKeyFromSeed(make([]byte, 32)), protocol.Digest{}, time.Now().Add(-time.Hour), ofPerson.GetTree())
+	request.Approvals = append(slices.Repeat([]*client.Approval{expired}, client.MaxApprovals-1), ofPerson)
+	q := &inquiry{payout: approver.Payout{Message: request.Message}, approvals: []*client.Approval{ofService}}
+	if sent := q.addApprovals(request).Approvals; len(sent) > client.MaxApprovals || !slices.Contains(sent, ofPerson) || !slices.Contains(sent, ofService) {
+		t.Errorf("got %d approvals, expected at most %d, with those of the person and of the service", len(sent), client.MaxApprovals)
+	}
+}

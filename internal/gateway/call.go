@@ -13,6 +13,7 @@ import (
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/gateway/admission"
+	"github.com/purlane/custody/internal/gateway/tokens"
 )
 
 const (
@@ -39,7 +40,10 @@ type call struct {
 	reservation
 	request *http.Request
 	// signer is nil for a caller without a valid token.
-	signer     *scopedSigner
+	signer *scopedSigner
+	// callers and group are set once the token has permitted the route.
+	callers    *callerTable
+	group      tokens.RouteGroup
 	readBytes  int64
 	readErr    error
 	admittedAt time.Time
@@ -114,6 +118,9 @@ func (c *call) admitCall(resultCount int, decodeErr error) error {
 			return errBacklog
 		}
 	}
+	if problem := c.renewSigner(); problem != nil {
+		return problem
+	}
 	if current, isTracked := c.request.Context().Value(connectionKey{}).(*connection); isTracked {
 		if err := current.startCall(); err != nil {
 			return err
@@ -123,6 +130,17 @@ func (c *call) admitCall(resultCount int, decodeErr error) error {
 	c.admittedAt, c.requestCount = time.Now(), resultCount
 	c.request, c.cancelTimeout = deductWait(c.request, c.permitWait)
 	return nil
+}
+
+// renewSigner applies a revocation, an expiry or a change of scope that came while the body arrived.
+func (c *call) renewSigner() *client.Error {
+	signer, problem := c.callers.authenticateCaller(c.request.Header, time.Now())
+	if problem != nil {
+		c.writer.Header().Set("WWW-Authenticate", "Bearer")
+		return problem
+	}
+	c.signer = signer
+	return signer.refuseRequest(signer.token.CheckRoutes(c.group))
 }
 
 // recordLatency must be called when the signer has answered requestCount requests.

@@ -48,7 +48,7 @@ func newCallerTable(signer Signer, metrics prometheus.Registerer) *callerTable {
 	}
 }
 
-// setTokens applies to the calls that start from now on, on open connections too.
+// setTokens applies to each call that admitCall has not yet admitted, on open connections too.
 func (t *callerTable) setTokens(set tokens.Set) {
 	signers := make(map[httpauth.TokenHash]*scopedSigner, len(set))
 	t.expiries.Reset()

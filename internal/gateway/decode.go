@@ -94,12 +94,15 @@ func decodeList(body io.Reader, listName string, isStrict bool, approvals *[]*cl
 	if err := expectToken(decoder, '{', "body must be a JSON object"); err != nil {
 		return err
 	}
-	hasList, elementCount := false, 0
+	hasList, hasApprovals, elementCount := false, false, 0
 	for decoder.PeekKind() != '}' {
 		name, err := readName(decoder)
 		switch {
 		case err != nil:
+		case string(name) == approvalsName && hasApprovals:
+			err = client.Errorf(client.CodeInvalidRequest, "%s occurs more than once", approvalsName)
 		case string(name) == approvalsName && approvals != nil:
+			hasApprovals = true
 			var problem *client.Error
 			if problem, err = readApprovals(decoder, approvals); problem != nil {
 				return problem
@@ -159,12 +162,17 @@ func readRequest(decoder *jsontext.Decoder, requiredCount int) (request client.R
 		return request, nil, err
 	}
 	var isPresent [len(fieldNames)]bool
+	hasApprovals := false
 	for decoder.PeekKind() != '}' {
 		name, err := readName(decoder)
 		if err != nil {
 			return request, nil, err
 		}
 		if string(name) == approvalsName && requiredCount > cancelFieldCount {
+			if hasApprovals {
+				reject("%s occurs more than once", approvalsName)
+			}
+			hasApprovals = true
 			invalid, err := readApprovals(decoder, &request.Approvals)
 			if err != nil {
 				return request, nil, err

@@ -8,35 +8,15 @@ import (
 	"sync"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/gateway/statuscodes"
 	"github.com/purlane/custody/receipt"
 )
 
 const (
-	codeMethodNotAllowed client.Code = "method_not_allowed"
-
 	retryAfterSeconds = "1"
 	// flushSize is the size from which a batch's response is written.
 	flushSize = 64 << 10
 )
-
-var statusByCode = map[client.Code]int{
-	client.CodeInvalidRequest:    http.StatusBadRequest,
-	client.CodeUnauthenticated:   http.StatusUnauthorized,
-	client.CodeForbidden:         http.StatusForbidden,
-	client.CodeUnknownKey:        http.StatusNotFound,
-	client.CodeNotFound:          http.StatusNotFound,
-	codeMethodNotAllowed:         http.StatusMethodNotAllowed,
-	client.CodeRequestIDConflict: http.StatusConflict,
-	client.CodeArchived:          http.StatusConflict,
-	client.CodeUnknownRoute:      http.StatusNotFound,
-	client.CodeRequestTimeout:    http.StatusRequestTimeout,
-	client.CodeCancelled:         http.StatusGone,
-	client.CodeLimitExceeded:     http.StatusForbidden,
-	client.CodeApprovalRequired:  http.StatusForbidden,
-	client.CodeTooLarge:          http.StatusRequestEntityTooLarge,
-	client.CodeOverloaded:        http.StatusTooManyRequests,
-	client.CodeUnavailable:       http.StatusServiceUnavailable,
-}
 
 var responseBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -58,7 +38,7 @@ func encodeProblem(header http.Header, problem *client.Error) (status int, body 
 	if problem.IsRetryable() {
 		header.Set("Retry-After", cmp.Or(header.Get("Retry-After"), retryAfterSeconds))
 	}
-	status = statusByCode[problem.Code]
+	status = statuscodes.GetStatus(problem.Code)
 	body, _ = json.Marshal(problemDocument{http.StatusText(status), status, problem}) // Its field types always encode.
 	return status, append(body, '\n')
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/gateway/admission"
+	"github.com/purlane/custody/internal/gateway/statuscodes"
 	"github.com/purlane/custody/internal/gateway/tokens"
 	"github.com/purlane/custody/internal/platform/httpauth"
 	"github.com/purlane/custody/internal/protocol"
@@ -248,6 +249,7 @@ func (h *Handler) serveRoute(matched *route, c *call) error {
 	if problem := c.signer.refuseRequest(c.signer.token.CheckRoutes(matched.group)); problem != nil {
 		return c.discardBody(problem)
 	}
+	c.callers, c.group = h.callers, matched.group
 	if err := c.openCall(); err != nil {
 		return err
 	}
@@ -265,7 +267,7 @@ func (r *route) checkRequest(c *call) error {
 	}
 	if c.request.Method != r.method {
 		c.writer.Header().Set("Allow", r.method)
-		return client.Errorf(codeMethodNotAllowed, "method is %.20q, expected %s", c.request.Method, r.method)
+		return client.Errorf(statuscodes.CodeMethodNotAllowed, "method is %.20q, expected %s", c.request.Method, r.method)
 	}
 	return nil
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/gateway/gatewayclient"
+	"github.com/purlane/custody/internal/gateway/statuscodes"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )
@@ -38,7 +39,7 @@ func (s echoSigner) Sign(_ context.Context, request client.Request) (*receipt.Re
 	if s.onCall != nil {
 		s.onCall()
 	}
-	if code := client.Code(request.RequestID); statusByCode[code] != 0 {
+	if code := client.Code(request.RequestID); statuscodes.GetStatus(code) != 0 {
 		return nil, client.Errorf(code, "detail with \"quotes\" and\na newline")
 	}
 	return &receipt.Receipt{
@@ -249,7 +250,7 @@ func TestAuthenticationAndRouting(t *testing.T) {
 		s.sendRequest(http.MethodPost, path, "bearer "+testToken, nil).requireProblem(t, 404, client.CodeUnknownRoute, "route")
 	}
 	response := s.sendRequest(http.MethodGet, "/v1/sign", "Bearer "+testToken, nil)
-	response.requireProblem(t, 405, codeMethodNotAllowed, "POST")
+	response.requireProblem(t, 405, statuscodes.CodeMethodNotAllowed, "POST")
 	if allowed := response.header.Get("Allow"); allowed != http.MethodPost {
 		t.Fatalf("Allow is %q, expected POST", allowed)
 	}

@@ -19,8 +19,6 @@ const (
 	totalMemoryLimit = 1400 << 20
 	// A call's bytes count callWeight times towards totalMemoryLimit, because the SDK copies each request.
 	callWeight = 2
-	// lookupSize estimates a goroutine that waits for a lookup.
-	lookupSize = 6 << 10
 	// callSize and resultSize estimate the memory of a call and of each of its
 	// results, apart from the messages.
 	callSize   = 4 << 10

@@ -5,17 +5,16 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/receipt"
 )
 
-// maxConcurrentLookups bounds the goroutines of one call. The SDK merges their lookups.
-const maxConcurrentLookups = 2048
+// maxPayoutRounds bounds the work for a call whose payouts wait for each other. A first payout and its replacement take three rounds.
+const maxPayoutRounds = 8
 
 // errNoBlindingSecret leaves the outcome unknown, since another gateway may have signed the payouts.
 var errNoBlindingSecret = client.Errorf(client.CodeUnavailable,
@@ -28,7 +27,12 @@ type privatePayout struct {
 	replacesID        string
 	// objection says why no bank could pay the payout. It does not refuse one that is logged.
 	objection error
-	replaced  *receipt.Receipt
+	// isChecked is set by checkPayout.
+	isChecked bool
+	// isArchived means that the ID conflicts with a message that no party supplies.
+	isArchived bool
+	// first is the receipt of the payout in replaces, or why this call cannot know it. It has neither field before a lookup.
+	first client.Result
 	// result has neither field while the payout is yet to be sent.
 	result client.Result
 }
@@ -49,11 +53,7 @@ func (p *privatePayout) parseMessage() *receipt.Payout {
 func (p *privatePayout) isUnanswered() bool { return p.result == client.Result{} }
 
 func (p *privatePayout) needsLookup() bool {
-	return p.isUnanswered() && (p.objection != nil || p.replacesID != "")
-}
-
-func (p *privatePayout) hasConflict() bool {
-	return p.result.Err != nil && p.result.Err.Code == client.CodeRequestIDConflict && p.result.Err.LoggedRequestID == ""
+	return p.isUnanswered() && !p.isChecked && (p.objection != nil || p.replacesID != "")
 }
 
 func selectPayouts(payouts []*privatePayout, isSelected func(*privatePayout) bool) (selected []*privatePayout) {
@@ -65,28 +65,18 @@ func selectPayouts(payouts []*privatePayout, isSelected func(*privatePayout) boo
 	return selected
 }
 
-// visitConcurrently calls visit with each selected payout.
-func visitConcurrently(payouts []*privatePayout, isSelected func(*privatePayout) bool, visit func(*privatePayout)) {
-	if payouts = selectPayouts(payouts, isSelected); len(payouts) == 0 {
-		return
-	}
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentLookups)
-	for _, p := range payouts {
-		group.Go(func() error {
-			visit(p)
-			return nil
-		})
-	}
-	_ = group.Wait()
-}
-
 // admitPayouts decodes the body, and builds each message with the first of secrets.
 func (h *Handler) admitPayouts(c *call) (payouts []*privatePayout, secrets []config.BlindingSecret, err error) {
 	if secrets = *h.blindingSecrets.Load(); len(secrets) == 0 {
 		return nil, nil, c.admitCall(0, errNoBlindingSecret)
 	}
 	payouts, err = decodePayouts(c, &secrets[0], time.Now())
+	if err == nil {
+		err = c.reserveBytes(estimateLookupSize(len(selectPayouts(payouts, (*privatePayout).needsLookup))))
+	}
+	if err := c.admitCall(len(payouts), err); err != nil {
+		return nil, nil, err
+	}
 	for _, p := range selectPayouts(payouts, (*privatePayout).isUnanswered) {
 		// A prepared message reaches no Signer, and a lookup precedes some of the others.
 		p.result.Err = c.signer.checkRequest(&p.Request)
@@ -97,12 +87,7 @@ func (h *Handler) admitPayouts(c *call) (payouts []*privatePayout, secrets []con
 			p.objection, p.Message = nil, nil
 		}
 	}
-	if err == nil {
-		// A lookup has a goroutine, and may return a second receipt.
-		lookupCount := len(selectPayouts(payouts, (*privatePayout).needsLookup))
-		err = c.reserveBytes(int64(lookupCount*resultSize + min(lookupCount, maxConcurrentLookups)*lookupSize))
-	}
-	return payouts, secrets, c.admitCall(len(payouts), err)
+	return payouts, secrets, nil
 }
 
 func (h *Handler) servePayouts(c *call) error {
@@ -110,28 +95,15 @@ func (h *Handler) servePayouts(c *call) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(c.request.Context(), client.CallTimeout)
-	defer cancel()
-	firstMessages := findFirstMessages(payouts)
-	visitConcurrently(payouts, (*privatePayout).needsLookup, func(p *privatePayout) { c.checkPayout(ctx, p, firstMessages[p.replacesID]) })
-	if unanswered := selectPayouts(payouts, (*privatePayout).isUnanswered); len(unanswered) > 0 {
-		signed, err := c.signer.signPrivate(ctx, unanswered)
-		if err != nil {
-			return err
-		}
-		setResults(unanswered, signed)
-		c.recordLatency(len(unanswered))
-		c.resolveConflicts(ctx, unanswered, secrets[1:])
+	if err := c.signPayouts(payouts, secrets); err != nil {
+		return err
 	}
-	// The first payout of these was in the same call.
-	visitConcurrently(payouts, func(p *privatePayout) bool { return p.result.Receipt != nil && p.replacesID != "" && p.replaced == nil },
-		func(p *privatePayout) { c.findReplaced(ctx, p) })
 	results := make([]client.Result, len(payouts))
 	for i, p := range payouts {
 		if results[i] = p.result; p.result.Receipt != nil {
 			// The SDK may give equal requests one receipt.
 			whole := *p.result.Receipt
-			whole.Instruction, whole.InstructionSalt, whole.Replaced = p.instruction, p.salt, p.replaced
+			whole.Instruction, whole.InstructionSalt, whole.Replaced = p.instruction, p.salt, p.first.Receipt
 			results[i].Receipt = &whole
 		}
 	}
@@ -144,47 +116,86 @@ func newRetryResult(action string, cause error) client.Result {
 	return client.Result{Err: client.Errorf(client.CodeUnavailable, "%s failed with %s; retry with the same request_id", action, client.AsError(cause).Code)}
 }
 
-// findReplaced sets p.replaced if a party supplies the first payout. It leaves an absent one to the replicas.
-func (c *call) findReplaced(ctx context.Context, p *privatePayout) {
-	first, err := c.signer.GetReceipt(ctx, p.replacesID)
-	switch {
-	case err == nil:
-		p.replaced = first
-	case client.AsError(err).IsRetryable():
-		p.result = newRetryResult("the lookup of the payout in replaces", err)
+// signPayouts gives each payout a result, unless it returns an error, which means that it sent nothing. In each
+// round it sends the payouts that are ready, and meanwhile checks those that need a lookup.
+func (c *call) signPayouts(payouts []*privatePayout, secrets []config.BlindingSecret) error {
+	ctx, cancel := context.WithTimeout(c.request.Context(), client.CallTimeout)
+	defer cancel()
+	hasSent := false
+	for round := 0; round < maxPayoutRounds && slices.ContainsFunc(payouts, (*privatePayout).isUnanswered); round++ {
+		ready, unchecked := selectPayoutRound(payouts)
+		checks := startLookups(ctx, unchecked, c.checkPayout)
+		if len(ready) > 0 {
+			signed, err := c.signer.signPrivate(ctx, ready)
+			if err != nil && !hasSent {
+				checks.stopLookups()
+				return err
+			}
+			setResults(ready, signed, err, "the attempt")
+			if !hasSent {
+				c.recordLatency(len(ready))
+			}
+			hasSent = true
+			c.resolveConflicts(ctx, ready, secrets, len(payouts))
+		}
+		checks.waitForLookups(hasSent)
 	}
+	for _, p := range selectPayouts(payouts, (*privatePayout).isUnanswered) {
+		p.result.Err = client.Errorf(client.CodeUnavailable, "the payout depends on too many others of this call; retry it without those that have a final result")
+	}
+	return nil
 }
 
-// findFirstMessages maps each ID in a replaces to the first message of payouts with that ID, or to nil.
-func findFirstMessages(payouts []*privatePayout) map[string][]byte {
-	messages := map[string][]byte{}
+// selectPayoutRound returns the payouts to send and those to check. It fails a payout that could overtake an undecided one with its ID.
+func selectPayoutRound(payouts []*privatePayout) (ready, unchecked []*privatePayout) {
+	order := requestOrder{}
 	for _, p := range payouts {
-		if p.replacesID != "" {
-			messages[p.replacesID] = nil
+		switch state := order.getState(p.RequestID); {
+		case !p.isUnanswered():
+			order.recordResult(p.RequestID, p.result)
+		case state == idUndecided:
+			p.result.Err = errEarlierUndecided
+		case p.needsLookup():
+			unchecked = append(unchecked, p)
+			order.raiseState(p.RequestID, idAwaited)
+		case state != idAwaited:
+			ready = append(ready, p)
 		}
 	}
+	if len(unchecked) == 0 {
+		return ready, nil
+	}
+	// A check waits for the payouts of the call that can change what its lookups find.
+	isReady, isUnanswered, results := map[string]bool{}, map[string]bool{}, map[string]client.Result{}
+	for _, p := range ready {
+		isReady[p.RequestID] = true
+	}
 	for _, p := range payouts {
-		if message, isReplaced := messages[p.RequestID]; isReplaced && message == nil {
-			messages[p.RequestID] = p.Message
+		if p.isUnanswered() {
+			isUnanswered[p.RequestID] = true
+		} else if results[p.RequestID].Receipt == nil && (p.result.Err == nil || p.result.Err.IsRetryable()) {
+			results[p.RequestID] = p.result
 		}
 	}
-	return messages
+	for _, p := range unchecked {
+		p.first = results[p.replacesID]
+	}
+	independent := selectPayouts(unchecked, func(p *privatePayout) bool {
+		return !isReady[p.RequestID] && (p.first.Receipt != nil || !isUnanswered[p.replacesID])
+	})
+	if len(ready)+len(independent) == 0 {
+		return nil, unchecked // They wait for each other.
+	}
+	return ready, independent
 }
 
 // checkPayout refuses a payout that no bank could pay, before it uses up its request ID. A logged
-// one is sent as any other, since a backend may reissue a refused payout. firstMessage is that of
-// the payout in replaces if the same call has it. A logged message takes precedence.
-func (c *call) checkPayout(ctx context.Context, p *privatePayout, firstMessage []byte) {
+// one is sent as any other, since a backend may reissue a refused payout.
+func (c *call) checkPayout(ctx context.Context, p *privatePayout) {
+	p.isChecked = true
 	if p.replacesID != "" {
-		c.findReplaced(ctx, p)
-	}
-	if p.replaced != nil {
-		firstMessage = p.replaced.Message
-	}
-	if firstMessage != nil && p.objection == nil {
-		if err := p.parseMessage().CheckReplacesMessage(firstMessage); err != nil {
-			p.objection = fmt.Errorf("replaces: %w", err)
-		}
+		objection := c.checkReplacement(ctx, p)
+		p.objection = cmp.Or(p.objection, objection)
 	}
 	if p.objection == nil || !p.isUnanswered() {
 		return
@@ -192,6 +203,11 @@ func (c *call) checkPayout(ctx context.Context, p *privatePayout, firstMessage [
 	_, err := c.signer.GetReceipt(ctx, p.RequestID)
 	switch problem := client.AsError(err); {
 	case err == nil, problem.Code == client.CodeArchived:
+		if p.first.Err != nil && p.first.Err.Code == client.CodeNotFound {
+			// Another call has logged both payouts since the first lookup.
+			p.first = client.Result{}
+			_ = c.checkReplacement(ctx, p)
+		}
 	case problem.Code == client.CodeNotFound:
 		p.result.Err = client.Errorf(client.CodeInvalidRequest, "%v", p.objection)
 	case problem.IsRetryable():
@@ -199,6 +215,26 @@ func (c *call) checkPayout(ctx context.Context, p *privatePayout, firstMessage [
 	default:
 		p.result.Err = problem
 	}
+}
+
+// checkReplacement sets p.first, and returns an objection to p or nil. It leaves to the parties a first payout
+// that is logged but unreadable. One that is not logged could be by the time that they see p, and they compare only its key.
+func (c *call) checkReplacement(ctx context.Context, p *privatePayout) error {
+	if p.first == (client.Result{}) {
+		first, err := c.signer.GetReceipt(ctx, p.replacesID)
+		p.first = client.Result{Receipt: first, Err: client.AsError(err)}
+	}
+	switch problem := p.first.Err; {
+	case problem == nil:
+		if err := p.parseMessage().CheckReplacesMessage(p.first.Receipt.Message); err != nil {
+			return fmt.Errorf("replaces: %w", err)
+		}
+	case problem.IsRetryable():
+		p.result = newRetryResult("the request for the payout in replaces", problem)
+	case problem.Code == client.CodeNotFound:
+		return fmt.Errorf("replaces is %q, which is not in the log; send the replacement again once its first payout has a receipt", p.replacesID)
+	}
+	return nil
 }
 
 func listRequests(payouts []*privatePayout) []client.Request {
@@ -209,33 +245,14 @@ func listRequests(payouts []*privatePayout) []client.Request {
 	return requests
 }
 
-// setResults takes no result or one for each payout.
-func setResults(payouts []*privatePayout, results []client.Result) {
-	for i := range results {
-		payouts[i].result = results[i]
-	}
-}
-
-// resolveConflicts sends each conflicting payout under each earlier secret. Its ID is logged,
-// so that logs nothing, and it also works for a payout that no party can supply any more.
-func (c *call) resolveConflicts(ctx context.Context, payouts []*privatePayout, earlierSecrets []config.BlindingSecret) {
-	payouts = selectPayouts(payouts, (*privatePayout).hasConflict)
-	for i := 0; i < len(earlierSecrets) && len(payouts) > 0; i++ {
-		for _, p := range payouts {
-			_ = p.buildMessage(p.parseMessage(), &earlierSecrets[i]) // Only the hash and the secret's ID change.
+// setResults takes the return values of the SignBatch that is named by action.
+func setResults(payouts []*privatePayout, results []client.Result, err error, action string) {
+	for i, p := range payouts {
+		if err != nil {
+			p.result = newRetryResult(action, err)
+		} else {
+			p.result = results[i]
 		}
-		results, err := c.signer.SignBatch(ctx, listRequests(payouts))
-		setResults(payouts, results)
-		for _, p := range payouts {
-			if problem := cmp.Or(client.AsError(err), p.result.Err); problem != nil && (err != nil || problem.IsRetryable()) {
-				p.result = newRetryResult("the attempt with an earlier blinding secret", problem)
-			}
-		}
-		payouts = selectPayouts(payouts, (*privatePayout).hasConflict)
-	}
-	for _, p := range payouts {
-		p.result.Err = client.Errorf(client.CodeRequestIDConflict, "%s; that may be the same payment in another form, or under a blinding secret "+
-			"that this gateway lacks, so this refusal permits no new request_id", p.result.Err.Detail)
 	}
 }
 

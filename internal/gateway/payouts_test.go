@@ -173,23 +173,23 @@ func TestObjectionRefusesNoLoggedPayout(t *testing.T) {
 func TestRetryOutlivesItsBlindingSecret(t *testing.T) {
 	s, signer := startLogServer(t)
 	old := s.requireReceipt(formatPayout("old"))
-	s.setSecrets(secondSecret)
-	s.checkRefusal(formatPayout("old"), client.CodeRequestIDConflict, "permits no new request_id")
-
 	s.setSecrets(secondSecret, firstSecret)
 	results := s.signPayouts(formatPayout("new"), formatPayout("old"), formatPayout("old", "Jos", "Ren"))
 	if !bytes.Contains(results[0].Receipt.Message, []byte(secondSecret.ID)) || !bytes.Equal(results[1].Receipt.AppendJSON(nil), old.AppendJSON(nil)) || results[2].Err.Code != client.CodeRequestIDConflict {
 		t.Errorf("results are %+v, expected a payout of the new secret, the old receipt and a conflict", results)
 	}
+	signer.lookupCode = client.CodeOverloaded
+	s.checkRefusal(formatPayout("old"), client.CodeUnavailable, "another blinding secret")
+
+	signer.lookupCode = client.CodeArchived
+	s.requireReceipt(formatPayout("old"))
+	s.checkRefusal(formatPayout("old", "Jos", "Ren"), client.CodeRequestIDConflict, "permits no new request_id")
 	signer.failingCall = signer.callCount + 2
 	s.checkRefusal(formatPayout("old"), client.CodeUnavailable, "earlier blinding secret")
 }
 
 func TestReplacementGetsTheReceiptOfItsFirstPayout(t *testing.T) {
 	s, signer := startLogServer(t)
-	formatReplacement := func(requestID, firstID, bank string) string {
-		return formatPayout(requestID, `"reference": ""`, `"replaces": "`+firstID+`"`, "BANKDEFF", bank)
-	}
 	inSameCall := s.signPayouts(formatPayout("a"), formatReplacement("b", "a", "BANKDEFF"))[1].Receipt
 	for _, signed := range []*receipt.Receipt{inSameCall, s.requireReceipt(formatReplacement("c", "a", "BANKDEFF"))} {
 		if signed.Replaced == nil || signed.Replaced.RequestID != "a" {

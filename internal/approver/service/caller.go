@@ -24,6 +24,10 @@ const (
 	// batchGap is the least time between two batches that are not full. It trades the wait of a payout against the
 	// signatures that each party checks; journal/approval-service.md has the measurements. An idle Caller does not wait.
 	batchGap = 2 * time.Millisecond
+	// After a call has timed out, and until one ends otherwise, a payout waits only for outageWait. So a server
+	// that hangs does not delay the other payouts of each batch. That lasts for outageDuration after the latest timeout.
+	outageWait     = 250 * time.Millisecond
+	outageDuration = time.Minute
 	// maxQueueSize holds the payouts of eight seconds at 12,000/s.
 	maxQueueSize = 100_000
 	// pingInterval detects a dead HTTP/2 connection, which would otherwise fail every call until TCP gives up.
@@ -70,6 +74,8 @@ type Caller struct {
 	inFlightCount int
 	lastSentAt    time.Time
 	isTimerSet    bool
+	// lastEndedAt is when a call last ended without a timeout.
+	lastEndedAt, outageEnd time.Time
 }
 
 func newCaller(kind string, server config.RemoteServer, timeout time.Duration, maxInFlight int, logger *slog.Logger) (*Caller, error) {
@@ -108,6 +114,9 @@ func (c *Caller) AskQuestions(questions []Question) {
 	deadline := time.Now().Add(c.Timeout)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if time.Now().Before(c.outageEnd) {
+		questions = c.limitWait(questions)
+	}
 	for _, question := range questions {
 		if question.deadline = deadline; len(c.queue) < maxQueueSize {
 			c.queue = append(c.queue, question)
@@ -118,16 +127,51 @@ func (c *Caller) AskQuestions(questions []Question) {
 	c.startBatches()
 }
 
+// limitWait returns the questions to ask instead of questions. It passes on their answers until outageWait has
+// passed, and then refuses the rest. The calls go on, so the first one that is answered ends the outage.
+func (c *Caller) limitWait(questions []Question) []Question {
+	deadline := time.Now().Add(min(outageWait, c.Timeout))
+	originals, substitutes, answers := slices.Clone(questions), make([]Question, len(questions)), make([]chan Answer, len(questions))
+	for i := range questions {
+		answers[i] = make(chan Answer, 1)
+		substitutes[i] = Question{Payout: questions[i].Payout, Answers: answers[i]}
+	}
+	go func() {
+		refusal := &Refusal{fmt.Sprintf("the %s has not answered within %s, and an earlier call to it timed out after %s", c.Name, outageWait, c.Timeout), true}
+		for i := range originals {
+			answer, hasAnswer := WaitForAnswer(context.Background(), answers[i], deadline)
+			if !hasAnswer {
+				answer.Refusal = refusal
+			}
+			originals[i].sendAnswer(answer)
+		}
+	}()
+	return substitutes
+}
+
 // NewTimeoutRefusal stands for an answer that has not come within c.Timeout.
 func (c *Caller) NewTimeoutRefusal() *Refusal {
-	return &Refusal{fmt.Sprintf("the %s has not answered within %s", c.Name, c.Timeout), true}
+	reason := fmt.Sprintf("the %s has not answered within %s", c.Name, c.Timeout)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.queue) >= maxBatchSize {
+		reason += fmt.Sprintf(", which includes the wait for one of its %d concurrent calls", c.maxInFlight)
+	}
+	return &Refusal{reason, true}
+}
+
+// computeGap returns the least time from the latest batch to one that is not full. It grows with the calls in flight, so that
+// starting all of them takes c.Timeout. By then the first has ended, so no payout spends its timeout waiting for a free call.
+func (c *Caller) computeGap() time.Duration {
+	usedPart := float64(c.inFlightCount) / float64(c.maxInFlight)
+	return max(batchGap, time.Duration(3*usedPart*usedPart*float64(c.Timeout)/float64(c.maxInFlight)))
 }
 
 // startBatches requires the mutex.
 func (c *Caller) startBatches() {
 	for len(c.queue) > 0 && c.inFlightCount < c.maxInFlight {
 		now := time.Now()
-		if remainingGap := batchGap - now.Sub(c.lastSentAt); remainingGap > 0 && len(c.queue) < maxBatchSize {
+		if remainingGap := c.computeGap() - now.Sub(c.lastSentAt); remainingGap > 0 && len(c.queue) < maxBatchSize {
 			if !c.isTimerSet {
 				c.isTimerSet = true
 				time.AfterFunc(remainingGap, c.endGap)
@@ -154,7 +198,10 @@ func (c *Caller) endGap() {
 func (c *Caller) sendBatch(batch []Question) {
 	ctx, cancel := context.WithDeadline(context.Background(), batch[len(batch)-1].deadline)
 	defer cancel()
-	if err := c.exchangeBatch(ctx, c, batch); err != nil {
+	startedAt := time.Now()
+	err := c.exchangeBatch(ctx, c, batch)
+	c.recordOutcome(startedAt, err != nil && ctx.Err() != nil)
+	if err != nil {
 		refusal := &Refusal{fmt.Sprintf("the call to the %s failed: %.*s", c.Name, maxReasonLength, err), true}
 		if ctx.Err() != nil {
 			refusal = c.NewTimeoutRefusal()
@@ -168,6 +215,16 @@ func (c *Caller) sendBatch(batch []Question) {
 	defer c.mutex.Unlock()
 	c.inFlightCount--
 	c.startBatches()
+}
+
+func (c *Caller) recordOutcome(startedAt time.Time, hasTimedOut bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !hasTimedOut {
+		c.lastEndedAt, c.outageEnd = time.Now(), time.Time{}
+	} else if !c.lastEndedAt.After(startedAt) {
+		c.outageEnd = time.Now().Add(outageDuration)
+	}
 }
 
 // postBody calls readResponse with the body of a response with status 200. It follows no redirect.

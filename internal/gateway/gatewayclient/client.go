@@ -21,6 +21,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/gateway/statuscodes"
 	"github.com/purlane/custody/internal/platform/descriptors"
 	"github.com/purlane/custody/internal/platform/httpauth"
 	"github.com/purlane/custody/receipt"
@@ -271,16 +272,16 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body []by
 	return nil
 }
 
-// ReadProblem returns the error for a response of host whose status is not 200. It treats any
-// body other than a problem document, such as a proxy's error page, as an unknown outcome.
+// ReadProblem returns the error for a response of host whose status is not 200. Unless the body has
+// a code that the gateway uses with that status, it comes from a proxy, and the outcome is unknown.
 // The exception is status 413: the gateway never received the whole body.
 func ReadProblem(host string, status int, retryAfter string, body io.Reader) *client.Error {
 	problem := &client.Error{}
-	if json.UnmarshalRead(io.LimitReader(body, maxProblemSize), problem) != nil || problem.Code == "" {
+	if json.UnmarshalRead(io.LimitReader(body, maxProblemSize), problem) != nil || statuscodes.GetStatus(problem.Code) != status {
 		if status == http.StatusRequestEntityTooLarge {
 			return client.Errorf(client.CodeTooLarge, "a proxy at %s refused the size of the body", host)
 		}
-		problem = client.Errorf(client.CodeUnavailable, "%s answered with status %d and no problem document", host, status)
+		problem = client.Errorf(client.CodeUnavailable, "%s answered with status %d and no problem document of the gateway", host, status)
 	}
 	if seconds, err := strconv.ParseUint(retryAfter, 10, 16); err == nil {
 		return client.Errorf(problem.Code, "%w", retryAfterError{problem.Detail, time.Duration(seconds) * time.Second})

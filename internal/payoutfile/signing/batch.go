@@ -1,6 +1,7 @@
 package signing
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -64,7 +65,7 @@ func retryCall(ctx context.Context, timeout time.Duration, call func() error) er
 	startedAt, backoff := time.Now(), wait.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
 	for ctx.Err() == nil {
 		err := call()
-		if typed, isTyped := errors.AsType[*client.Error](err); !isTyped || !typed.IsRetryable() || isCertificateError(err) {
+		if !isRetryable(err) {
 			return err
 		}
 		elapsed, retryAfter := time.Since(startedAt), gatewayclient.GetRetryAfter(err)
@@ -77,6 +78,11 @@ func retryCall(ctx context.Context, timeout time.Duration, call func() error) er
 		_ = wait.SleepFor(ctx, max(backoff.NextDelay(), retryAfter))
 	}
 	return context.Cause(ctx)
+}
+
+func isRetryable(err error) bool {
+	typed, isTyped := errors.AsType[*client.Error](err)
+	return isTyped && typed.IsRetryable() && !isCertificateError(err)
 }
 
 func isCertificateError(err error) bool {
@@ -98,11 +104,11 @@ func (r *signingRun) signBatch(ctx, callCtx context.Context, b *batch) error {
 	}
 	for hasUnsentRows := true; hasUnsentRows; {
 		err := retryCall(ctx, r.options.RetryTimeout, func() error {
-			if err := r.checkRows(ctx, b.rows); err != nil {
-				return err
+			rows, lookupErr := r.checkRows(ctx, b.rows)
+			if lookupErr != nil && !isRetryable(lookupErr) {
+				return lookupErr
 			}
-			rows := slices.DeleteFunc(slices.Clone(b.rows), (*batchRow).isAnswered)
-			err := r.sendRows(ctx, callCtx, rows)
+			err := cmp.Or(r.sendRows(ctx, callCtx, rows), lookupErr)
 			// A busy cluster takes a part of each call. That is progress, so the timeout starts again.
 			hasUnsentRows = err != nil && client.AsError(err).Code == client.CodeOverloaded && slices.ContainsFunc(rows, (*batchRow).isAnswered)
 			if hasUnsentRows {

@@ -25,24 +25,31 @@ const maxBatchLookups = 32
 const minContainedLength = 4
 
 // checkRows refuses the rows that no bank could pay, or that replace another debt's payout, before they use up their IDs.
-// It skips the rows that an earlier call has checked.
-func (r *signingRun) checkRows(ctx context.Context, rows []*batchRow) error {
+// It skips the rows that an earlier call has checked. It returns the rows that may be sent, even if the lookup of another has failed.
+func (r *signingRun) checkRows(ctx context.Context, rows []*batchRow) (sendable []*batchRow, err error) {
 	lookups, ctx := errgroup.WithContext(ctx)
 	lookups.SetLimit(maxBatchLookups)
-	now := time.Now()
-	for _, row := range rows {
+	now, needsLookup := time.Now(), make([]bool, len(rows))
+	for i, row := range rows {
 		if row.isChecked || row.isAnswered() || !r.isLookupOnly && !bytes.Contains(row.Message, []byte(`"pay_by":`)) && !receipt.IsReplacement(row.Message) {
 			continue
 		}
 		payout, err := receipt.ParseRecord(row.Message)
 		if err != nil {
-			return errors.Join(err, lookups.Wait())
+			return nil, errors.Join(err, lookups.Wait())
 		}
 		if dateErr := payout.CheckDate(now); dateErr != nil || payout.Replaces != "" || r.isLookupOnly {
+			needsLookup[i] = true
 			lookups.Go(func() error { return r.checkRow(ctx, row, &payout, dateErr) })
 		}
 	}
-	return lookups.Wait()
+	err = lookups.Wait()
+	for i, row := range rows {
+		if !row.isAnswered() && (row.isChecked || !needsLookup[i]) {
+			sendable = append(sendable, row)
+		}
+	}
+	return sendable, err
 }
 
 // checkRow sets row.refusal or row.isChecked, unless it returns an error.

@@ -106,6 +106,16 @@ func TestExpiredRowGetsReceiptOnlyIfLogged(t *testing.T) {
 	assert.CheckErrorText(t, err, "line 3: pay_by date 2020-01-01 has passed")
 }
 
+func TestFailedLookupLeavesOnlyItsRowUnsent(t *testing.T) {
+	f, signer := newFixture(t, 0), &mockSigner{lookupCode: client.CodeUnavailable}
+	f.RetryTimeout = time.Millisecond
+	f.writeFile(f.InputPath, formatFile("executing_bank,replaces", "B1,archived", "B1,"))
+	assert.CheckErrorText(t, f.signFile(signer), "1 signed, 0 already signed, 0 refused, 0 unknown, 1 unsent")
+	if len(signer.attempts) != 1 || signer.attempts["b"] != 1 {
+		t.Errorf("attempts are %v, expected only one for the row b", signer.attempts)
+	}
+}
+
 func TestReplacementCarriesFirstReceiptOrIsNotSent(t *testing.T) {
 	const columns = "executing_bank,replaces"
 	f := newFixture(t, 0)

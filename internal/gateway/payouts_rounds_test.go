@@ -1,0 +1,158 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/suite"
+)
+
+func formatReplacement(requestID, firstID, bank string) string {
+	return formatPayout(requestID, `"reference": ""`, `"replaces": "`+firstID+`"`, "BANKDEFF", bank)
+}
+
+func formatExpired(requestID, bank string) string {
+	return formatPayout(requestID, `"reference": ""`, `"pay_by": "2020-01-01"`, "BANKDEFF", bank)
+}
+
+// servePayouts uses no socket, so it works in virtual time.
+func servePayouts(handler *Handler, payouts ...string) (codes string) {
+	request, recorder := httptest.NewRequest(http.MethodPost, "/v1/payouts", strings.NewReader(wrapPayouts(payouts...))), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Bearer "+testToken)
+	handler.ServeHTTP(recorder, request)
+	return testResponse{body: recorder.Body.Bytes()}.listCodes()
+}
+
+func newPayoutHandler(signer Signer, secrets ...config.BlindingSecret) *Handler {
+	handler := NewHandler(signer, testToken, nil)
+	handler.blindingSecrets.Store(&secrets)
+	return handler
+}
+
+func TestReplacementIsCheckedOnlyAgainstALoggedPayout(t *testing.T) {
+	for name, c := range map[string]struct {
+		payouts       []string
+		expectedCodes string
+	}{
+		"refused payout with the same ID": {
+			[]string{formatExpired("a", "OTHRDEFF"), formatPayout("a"), formatReplacement("b", "a", "BANKDEFF"), formatReplacement("c", "a", "OTHRDEFF")},
+			"invalid_request ok ok invalid_request",
+		},
+		"first payout comes later": {[]string{formatReplacement("b", "a", "BANKDEFF"), formatReplacement("c", "a", "OTHRDEFF"), formatPayout("a")}, "ok invalid_request ok"},
+		// The parties would accept it if another call logged the first payout after the lookup.
+		"first payout is not logged": {[]string{formatReplacement("b", "a", "OTHRDEFF"), formatPayout("b")}, "invalid_request ok"},
+		"cycle":                      {[]string{formatReplacement("a", "b", "BANKDEFF"), formatReplacement("b", "a", "BANKDEFF")}, "invalid_request invalid_request"},
+		"replacement keeps its ID":   {[]string{formatPayout("a"), formatReplacement("b", "a", "BANKDEFF"), formatPayout("b")}, "ok ok request_id_conflict"},
+	} {
+		if codes := servePayouts(newPayoutHandler(&logSigner{messages: map[string][]byte{}}, firstSecret), c.payouts...); codes != c.expectedCodes {
+			t.Errorf("%s: codes are %s, expected %s", name, codes, c.expectedCodes)
+		}
+	}
+}
+
+// archiveSigner takes archiveDelay for the lookup of an ID that starts with old.
+type archiveSigner struct {
+	logSigner
+	archiveDelay time.Duration
+}
+
+func (s *archiveSigner) GetReceipt(ctx context.Context, requestID string) (*receipt.Receipt, error) {
+	if strings.HasPrefix(requestID, "old") {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(s.archiveDelay):
+		}
+	}
+	return s.logSigner.GetReceipt(ctx, requestID)
+}
+
+func (s *archiveSigner) SignBatch(ctx context.Context, requests []client.Request) ([]client.Result, error) {
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	return s.logSigner.SignBatch(ctx, requests)
+}
+
+func TestLookupThatWaitsFailsOnlyItsPayout(t *testing.T) {
+	const promisedLatency = 2 * time.Second
+	waiting := formatReplacement("b", "old", "BANKDEFF")
+	manyReplacements := make([]string, 3*maxConcurrentLookups)
+	for i := range manyReplacements {
+		manyReplacements[i] = formatReplacement(fmt.Sprint(i), "old", "BANKDEFF")
+	}
+	for name, c := range map[string]struct {
+		archiveDelay, maxDuration time.Duration
+		payouts                   []string
+		expectedCodes             string
+	}{
+		"new payout":          {time.Hour, promisedLatency, []string{waiting, formatPayout("c")}, "unavailable ok"},
+		"another replacement": {time.Hour, promisedLatency, []string{waiting, formatReplacement("c", "recent", "BANKDEFF")}, "unavailable ok"},
+		"expired retry":       {time.Hour, promisedLatency, []string{formatExpired("old", "BANKDEFF"), formatPayout("c")}, "unavailable ok"},
+		"conflict":            {time.Hour, promisedLatency, []string{formatPayout("old", "12.5", "1"), formatPayout("c")}, "unavailable ok"},
+		"same ID":             {time.Hour, promisedLatency, []string{waiting, formatPayout("b"), formatPayout("c")}, "unavailable unavailable ok"},
+		"alone":               {5 * time.Second, client.CallTimeout, []string{waiting}, "ok"},
+		"steady progress":     {time.Second, client.CallTimeout, append(manyReplacements, formatPayout("c")), strings.Repeat("ok ", len(manyReplacements)) + "ok"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			suite.IsolatePools(t)
+			synctest.Test(t, func(t *testing.T) {
+				handler := newPayoutHandler(&archiveSigner{logSigner{messages: map[string][]byte{}}, c.archiveDelay}, firstSecret)
+				servePayouts(handler, formatPayout("old"), formatPayout("recent"))
+				startedAt := time.Now()
+				if codes := servePayouts(handler, c.payouts...); codes != c.expectedCodes || time.Since(startedAt) >= c.maxDuration {
+					t.Errorf("codes are %.100s after %s, expected %.100s within %s", codes, time.Since(startedAt), c.expectedCodes, c.maxDuration)
+				}
+			})
+		})
+	}
+}
+
+// countingSigner counts the requests of its batches.
+type countingSigner struct {
+	logSigner
+	requestCount int
+}
+
+func (s *countingSigner) SignBatch(ctx context.Context, requests []client.Request) ([]client.Result, error) {
+	s.requestCount += len(requests)
+	return s.logSigner.SignBatch(ctx, requests)
+}
+
+func TestRetryIsNotSentUnderEachEarlierSecret(t *testing.T) {
+	const payoutCount, secretCount = 600, 32
+	secrets, payouts := make([]config.BlindingSecret, secretCount), make([]string, payoutCount)
+	for i := range secrets {
+		secrets[i] = config.BlindingSecret{ID: fmt.Sprintf("%08x", i), Key: fmt.Appendf(nil, "%32d", i)}
+	}
+	for i := range payouts {
+		payouts[i] = formatPayout(fmt.Sprint(i))
+	}
+	for _, lookupCode := range []client.Code{"", client.CodeArchived} {
+		signer := &countingSigner{logSigner: logSigner{messages: map[string][]byte{}, lookupCode: lookupCode}}
+		servePayouts(newPayoutHandler(signer, secrets[secretCount-1]), payouts...)
+		signer.requestCount = 0
+		codes := servePayouts(newPayoutHandler(signer, secrets...), payouts...)
+		if strings.Count(codes, codeOK) != payoutCount || signer.requestCount > 3*payoutCount {
+			t.Errorf("lookups with the error %q: codes are %.100s after %d requests, expected receipts after at most %d", lookupCode, codes, signer.requestCount, 3*payoutCount)
+		}
+	}
+}
+
+func TestGatewayWithoutTheLoggedSecretGivesNoFalseConflict(t *testing.T) {
+	s, _ := startLogServer(t)
+	s.setSecrets(secondSecret, firstSecret)
+	s.requireReceipt(formatPayout("a"))
+	s.setSecrets(firstSecret)
+	s.checkRefusal(formatPayout("a"), client.CodeUnavailable, secondSecret.ID)
+	s.checkRefusal(formatPayout("a", "12.5", "12.6"), client.CodeRequestIDConflict, "permits no new request_id")
+}

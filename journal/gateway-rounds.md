@@ -1,0 +1,25 @@
+# Sending a gateway call in rounds
+
+## Problem
+
+The gateway sent a batch in fixed phases: all lookups, all payouts, then those that needed an approval or an earlier blinding secret. Four bugs came from that.
+A later request with the same ID overtook one that needed an approval. One lookup in an unreadable archive failed the whole batch. And a replacement was compared with a message that the log never took, or with none.
+
+## Options
+
+- **Ask the approval service in advance for a repeated ID.** That keeps the order only while the service answers.
+- **Give the lookups one second.** A rerun of 15,000 expired payouts needs several seconds, so each retry would fail as the first did. A lone replacement with a slow archive would never succeed either.
+- **One lookup call of the SDK for the whole batch.** That saves the goroutines, but its results arrive together, so one archived ID would delay the other lookups.
+- **Rounds.** This was built.
+
+## Design
+
+Each round sends the payouts that depend on nothing, and meanwhile checks the others. A request waits for the final result of an earlier one with its canonical ID, and fails as `unavailable` if that result is retryable.
+A replacement waits for the payouts of its call that have the ID in `replaces`, and is compared only with a receipt. A call without lookups, approvals and repeated IDs has one round, as before.
+
+Lookups end after 1.5 s without progress, but only if another payout of the call is waiting for the response. So each retry makes progress, and the last payouts get the whole timeout.
+
+## A service that hangs
+
+A response holds the whole batch, so sending the other payouts first does not help while an approval service hangs. A circuit breaker that refuses at once would need a probe, and would refuse a payout after the service has returned.
+Instead the gateway keeps asking, and waits for only 0.25 s after a timeout. The first answer restores the full wait. In the tester's script, the p99 of payouts that need no approval is now 0.42 s, where it was 3.5 s. The clients' own changes may have a part in that.
