@@ -40,6 +40,8 @@ type joinerHistory struct {
 	// oldest has an upper-case UUID, and cancelled is an ID that was cancelled before the generated requests.
 	oldest, cancelled client.Request
 	receipts          []*receipt.Receipt
+	// oldUUIDs were logged under block version 4.
+	oldUUIDs []string
 	// backupDirectory has the data directory of syncingParty from before the generated requests.
 	backupDirectory string
 }
@@ -54,6 +56,7 @@ func TestJoiner(t *testing.T) {
 	firstOptions := options
 	firstOptions.KeepsRules = true
 	history.Cluster = cluster.Start(t, firstOptions)
+	history.oldUUIDs = []string{oldMixedCaseID, oldCancelledID}
 	history.Sign(t, buildRequestWithID(oldMixedCaseID))
 	history.requireCancellation(t, buildRequestWithID(oldCancelledID), true)
 	assert.RequireNoError(t, history.ActivateRules(t.Context(), 0))
@@ -174,7 +177,7 @@ func (h *joinerHistory) checkOldIDs(t *testing.T, number uint64) {
 	otherSpelling := h.oldest
 	otherSpelling.RequestID = strings.ToLower(h.oldest.RequestID)
 	h.requireRefusal(t, otherSpelling, client.CodeRequestIDConflict)
-	for _, oldID := range []string{oldMixedCaseID, oldCancelledID} {
+	for _, oldID := range h.oldUUIDs {
 		h.requireRefusal(t, buildRequestWithID(strings.ToLower(oldID)), client.CodeRequestIDConflict)
 	}
 	h.requireRefusal(t, h.cancelled, client.CodeCancelled)
