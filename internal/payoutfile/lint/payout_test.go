@@ -1,6 +1,9 @@
 package lint
 
 import (
+	"encoding/base64"
+	"encoding/hex"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -40,8 +43,8 @@ func checkValues(t *testing.T, field string, objected, permitted []string, setti
 
 func TestMissingValueIsNoIDBankOrPayee(t *testing.T) {
 	checkValues(t, "request_id",
-		[]string{"False", "false", "None", "payout-None", "INV/False/1", "po_undefined", "po-<nil>", "po-[object Object]", "po-NaN", "payout-", "po:", "po-" + nilUUID, "000"},
-		[]string{"payout-1", "falsetto-7", "nan-bakery-1", "1.5", "total", "po-1-", "kXq_Zr-bTwYhLpAaRnQvE-", "0f8fad5b-d9cb-469f-a165-70867728950e"})
+		[]string{"False", "false", "None", "payout-None", "INV/False/1", "po_undefined", "po-<nil>", "po-[object Object]", "po-NaN", "payout-NaN", "rent-2027-NaT", "payoutundefined", "INVOICEnull", "2027-", "m42-payout-", "payout-", "po:", "po-" + nilUUID, "000"},
+		[]string{"payout-1", "falsetto-7", "nan-bakery-1", "1.5", "total", "PPBqWA9-", "kXq_Zr-bTwYhLpAaRnQvE-", "0f8fad5b-d9cb-469f-a165-70867728950e"})
 	for _, field := range []string{"beneficiary", "executing_bank", "debtor_name", "beneficiary_ultimate_name", "debtor_ultimate_name"} {
 		checkValues(t, field,
 			[]string{"False", "undefined", "Null", "None None", "False undefined", "NOTPROVIDED", "NOTAVAIL", "Not provided", "N/A", "[object Object]"},
@@ -81,5 +84,21 @@ func TestIdentifierIsNotTakenForAnIBAN(t *testing.T) {
 	payout.Scheme, payout.Account, payout.BIC = scheme.General, uuid, "BANKDEFF"
 	if err := scheme.Check(&payout); err != nil {
 		t.Errorf("a UUID with an IBAN's check digits is refused: %v", err)
+	}
+}
+
+func TestRandomIDsAreRarelyTakenForMissingValues(t *testing.T) {
+	const idCount = 200_000
+	random, objectedCount := rand.NewChaCha8([32]byte{}), 0
+	var id [16]byte
+	for range idCount {
+		_, _ = random.Read(id[:]) // It never fails.
+		// The last character of 15 bytes can be any of the alphabet.
+		if checkMissingID(base64.RawURLEncoding.EncodeToString(id[:15])) != nil || checkMissingID(hex.EncodeToString(id[:])) != nil {
+			objectedCount++
+		}
+	}
+	if objectedCount > 5 {
+		t.Errorf("%d of %d random IDs have an objection, expected at most 5", objectedCount, idCount)
 	}
 }

@@ -28,11 +28,11 @@ var (
 	// missingPartSyntax matches a marker of a missing value between the other parts of an ID.
 	missingPartSyntax = compileLazily(`(^|[^\pL\d])([Nn]ull|NULL|[Nn]one|NONE|false|False|FALSE|(?i:undefined|notprovided))($|[^\pL\d])|<NA>|\\N\b|\[object Object\]|\(blank\)|#[¡¿]?[\p{Lu}/0_]+[!?]|#N/A|\bErr:\d{3}`)
 	// shortMarkerSyntax matches the markers that random text has too often. A word after one makes it a name, such as nan-bakery.
-	shortMarkerSyntax = compileLazily(`(^|[^\pL\d])((nan|nil)($|[^\pL\d_ -]|[_ -]([^a-z]|[a-z]{0,3}($|[^a-z])))|(NaN|NaT)($|[^\pL\d])|NAN$)|[a-z\d](None|NULL)$`)
+	shortMarkerSyntax = compileLazily(`(^|[^\pL\d])((nan|nil)($|[^\pL\d_ -]|[_ -]([^a-z]|[a-z]{0,3}($|[^a-z])))|(NaN|NaT)($|[^\pL\d])|NAN$)|[a-z\d](None|NULL)$|[A-Za-z\d](null|undefined)$`)
 	// base64Syntax matches at least 60 bits in either alphabet.
 	base64Syntax = compileLazily(`^[\w+/-]{10,}=*$`)
 	// regularPartSyntax matches a part of an ID that is a word, a number, camelCase, or a code in one letter case.
-	regularPartSyntax = compileLazily(`^(([A-Z]?[a-z]{3,})([A-Z][a-z]{3,}|NULL|NaN|NaT)*\d*|\d+(None|NaN|NaT)|[A-Z\d]+|[a-z\d]+|[A-Z][a-z]+)$`)
+	regularPartSyntax = compileLazily(`^(([A-Z]?[a-z]{3,})([A-Z][a-z]{3,}|NULL|NaN|NaT)*\d*|\d+None|\d*(NaN|NaT)|[A-Z\d]+(null|undefined)|[A-Z\d]+|[a-z\d]+|[A-Z][a-z]+)$`)
 	lostWordSyntax    = compileLazily(`(^|\s)\?{3,}(\s|$)`)
 )
 
@@ -74,7 +74,11 @@ func isNullMarker(field, value string) bool {
 
 // isRandomToken exempts base64, which starts with "--" or contains "_NaN" by chance.
 func isRandomToken(text string) bool {
-	return base64Syntax().MatchString(text) && slices.ContainsFunc(splitParts(text), func(part string) bool { return !regularPartSyntax().MatchString(part) })
+	return base64Syntax().MatchString(text) && hasIrregularPart(text)
+}
+
+func hasIrregularPart(text string) bool {
+	return slices.ContainsFunc(splitParts(text), func(part string) bool { return !regularPartSyntax().MatchString(part) })
 }
 
 // IsTotalsLabel is true for "Total", "TOTAL_EUR" and "key-0 Total", but not for "total-1" or "payout:total-wine:7".
