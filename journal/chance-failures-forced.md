@@ -14,6 +14,9 @@ Their load is open loop, and an envelope expires after 15 s of real time. We ran
 No seed, limit or load changed. We expected a hang, because a goroutine that waits for a mutex stops the virtual clock, and some hooks sleep inside an fsync. None occurred.
 An fsync without a hook takes no virtual time, but its goroutine still races with the others in real time. Three planted bugs still fail the tests: sending votes before their fsync, letting a message overtake a running fsync, and appending a block before its vote is durable.
 
+**That first version was weaker**, as a second model showed. A planted bug that releases the votes of overlapping fsyncs early failed 16 of 20 runs in real time, and none in virtual time: equal delays kept all parties in step, so no fsyncs overlapped.
+Each slow fsync now takes between one and two times the earlier delay, and that bug fails 20 of 20 runs.
+
 ## The two scenarios
 
 A fetch goes to the fastest peer. So each round after the first, which is unchanged, adds 300 ms to the links between the returning party and its honest peers. The honest peers still serve it, which an [earlier attempt](obstructed-transfers-test.md) had lost.

@@ -78,6 +78,9 @@ func TestRunbookProcedures(t *testing.T) {
 				// The next secret of an unfinished rotation may be in use, so a move must keep it.
 				blocks = slices.Concat([]string{"custody setup secrets --dir operator-2/next --roles operator\n"}, blocks, []string{"rm operator-2/next/operator.{key,pub}\nrmdir operator-2/next\n"})
 			}
+			if title == "A stolen submitter key" {
+				blocks = append(blocks, "SUBMITTER=$NEW_SUBMITTER\n")
+			}
 			procedureCount++
 			script += fmt.Sprintf("echo \"procedure %d at $SECONDS s: %s\"\n%s", procedureCount, title, strings.Join(blocks, separator))
 			if round == 0 {

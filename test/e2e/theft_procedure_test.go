@@ -60,7 +60,8 @@ func TestTheftProcedureStopsEachThief(t *testing.T) {
 	for _, step := range steps[1 : len(steps)-1] {
 		procedure += step + step
 	}
-	procedure += steps[len(steps)-1]
+	// The settlement follows the last step, and can extend the void.
+	procedure += steps[len(steps)-1] + steps[1] + "SUBMITTER=$NEW_SUBMITTER\n"
 	script := strings.Join(guide[:len(guide)-1], "") + strings.Join(listSectionBlocks("\n## Changing secrets and members\n", "\n### Refreshing"), "") + thiefFunctions
 	for _, secret := range []string{"token", "scoped_token", "submitter_key"} {
 		script += fmt.Sprintf(`rm -rf thief && mkdir thief

@@ -1,6 +1,7 @@
 package lint
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -40,7 +41,8 @@ func ListObjections(payout *receipt.Payout) (objections []Objection) {
 	case scheme.SEPA:
 		addObjection("debtor_account", payout.DebtorAccount, scheme.CheckDebtorAddress(payout))
 	case scheme.General:
-		addObjection("account", payout.Account, account.CheckWithoutBankCode(payout.Account, payout.BankCode, payout.ClearingSystem, payout.Amount.Currency))
+		system := cmp.Or(payout.ClearingSystem, string(account.FindNationalSystem("", payout.BIC)))
+		addObjection("account", payout.Account, account.CheckWithoutBankCode(payout.Account, payout.BankCode, system, payout.Amount.Currency))
 		addObjection("debtor_account", payout.DebtorAccount, account.CheckWithoutBankCode(payout.DebtorAccount, payout.DebtorBankCode, payout.DebtorClearingSystem, payout.Amount.Currency))
 	}
 	return objections

@@ -62,6 +62,7 @@ func TestAccountNumberContainsNoBankCode(t *testing.T) {
 	objected, permitted := []string{"20-00-00 40118822", "200000 40118822", "40-12-76 40118822"}, []string{"40118822", "4011 8822", "GB29NWBK60161331926819"}
 	checkValues(t, "account", append([]string{"20000040118822", "40118822/200000"}, objected...), permitted, "scheme=general", "bank_code=200000", "clearing_system=GBDSC")
 	checkValues(t, "account", objected, permitted, "scheme=general", "currency=GBP", "bic=BANKGB2L")
+	checkValues(t, "account", objected, permitted, "scheme=general", "currency=USD", "bic=BANKGB2L")
 	checkValues(t, "debtor_account", []string{"200000/40118822"}, []string{"40118822"}, "scheme=general", "debtor_bank_code=200000", "debtor_clearing_system=GBDSC")
 	checkValues(t, "account", nil, objected, "scheme=", "currency=GBP")
 }

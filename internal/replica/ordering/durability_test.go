@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -363,7 +364,12 @@ func TestPowerLossUnderLoadKeepsVotesEnvelopesAndCosignedEntries(t *testing.T) {
 func checkPowerLossUnderLoad(t *testing.T, seed uint64, slowName string) {
 	random, observer := rand.New(rand.NewPCG(seed, 3)), newOutputObserver(t, seed)
 	if slowName != "" {
-		observer.interceptSyncs(slowName, func() { time.Sleep(5 * minOverlapDelay) })
+		// In virtual time, equal delays would keep the parties in step, so that no vote arrives during an fsync.
+		var syncCount atomic.Uint64
+		observer.interceptSyncs(slowName, func() {
+			jitter := rand.New(rand.NewPCG(seed, syncCount.Add(1))).Int64N(int64(5 * minOverlapDelay))
+			time.Sleep(5*minOverlapDelay + time.Duration(jitter))
+		})
 	}
 	c := startObservedCluster(t, observer)
 	if seed >= 3 {
