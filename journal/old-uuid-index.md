@@ -27,8 +27,9 @@ that goes from version 4 to 6, that would have made the replay diverge. Such fin
 **A start must not need the archive.** An index is tied to the log by a root, and the root of most sizes needs a chunk, which may be archived years later.
 The final size of this index is a multiple of 16, whose root needs only branches.
 
-**Readiness.** A replica that is still indexing states version 5 in its heartbeats. After the activation it must state 6, because its peers refuse stored data
-to a replica that seems too old, and it could then never finish.
+**Readiness.** At first, a replica that was still indexing stated version 5 in its heartbeats, until it heard of the activation. That was wrong. Peers refuse stored data to
+a replica that seems too old, and a replica that replays hears no heartbeat. So a joiner that restarted under version 6 got no answers, and never finished its replay.
+`TestJoiner` showed that on a busy machine. The heartbeat now has a field of its own, which only the check before an activation reads.
 
 ## Cost
 

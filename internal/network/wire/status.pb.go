@@ -52,8 +52,10 @@ type Heartbeat struct {
 	ProgramVersion string `protobuf:"bytes,14,opt,name=program_version,json=programVersion,proto3" json:"program_version,omitempty"`
 	// The number of leading entries that the sender's own index does not cover. It is positive only at a joiner.
 	UnindexedSize uint64 `protobuf:"varint,15,opt,name=unindexed_size,json=unindexedSize,proto3" json:"unindexed_size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// True while the sender builds the index that block version 6 needs. It delays only the activation.
+	IndexingOldUuids bool `protobuf:"varint,16,opt,name=indexing_old_uuids,json=indexingOldUuids,proto3" json:"indexing_old_uuids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -189,6 +191,13 @@ func (x *Heartbeat) GetUnindexedSize() uint64 {
 		return x.UnindexedSize
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetIndexingOldUuids() bool {
+	if x != nil {
+		return x.IndexingOldUuids
+	}
+	return false
 }
 
 // TreeHead is the log at the end of the block at a height.
@@ -424,7 +433,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\n" +
-	"custody.v1\"\xd4\x04\n" +
+	"custody.v1\"\x82\x05\n" +
 	"\tHeartbeat\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\x06R\n" +
 	"instanceId\x12\x19\n" +
@@ -442,7 +451,8 @@ const file_status_proto_rawDesc = "" +
 	"\x17supported_rules_version\x18\f \x01(\rR\x15supportedRulesVersion\x12.\n" +
 	"\x13party_rules_version\x18\r \x01(\rR\x11partyRulesVersion\x12'\n" +
 	"\x0fprogram_version\x18\x0e \x01(\tR\x0eprogramVersion\x12%\n" +
-	"\x0eunindexed_size\x18\x0f \x01(\x04R\runindexedSize\"J\n" +
+	"\x0eunindexed_size\x18\x0f \x01(\x04R\runindexedSize\x12,\n" +
+	"\x12indexing_old_uuids\x18\x10 \x01(\bR\x10indexingOldUuids\"J\n" +
 	"\bTreeHead\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x12\n" +

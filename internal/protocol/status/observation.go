@@ -19,6 +19,8 @@ type Observation struct {
 	// RulesVersion is the block version that the party has reached. SupportedRulesVersion is the
 	// highest that its replica knows, and PartyRulesVersion the highest that its signers know too.
 	RulesVersion, SupportedRulesVersion, PartyRulesVersion uint8
+	// IsIndexingOldUUIDs is true while the party lacks the index that block version 6 needs.
+	IsIndexingOldUUIDs bool
 	// ProgramVersion is the party's own text, and is empty if it sends none.
 	ProgramVersion string
 	// ClockOffset is the party's clock minus the observer's.
@@ -192,7 +194,9 @@ func (o *Observations) GetRulesVersion() uint8 {
 // CheckRulesSupport returns an error unless five reachable replicas know the rules of
 // blockVersion. Fewer could not finalize its first block, and would stall the others.
 func (o *Observations) CheckRulesSupport(blockVersion uint8) error {
-	supporters := selectParties(func(party protocol.PartyID) bool { return o[party-1].SupportedRulesVersion >= blockVersion })
+	supporters := selectParties(func(party protocol.PartyID) bool {
+		return o[party-1].SupportedRulesVersion >= blockVersion && (blockVersion < protocol.BlockVersion6 || !o[party-1].IsIndexingOldUUIDs)
+	})
 	if supporters.Count() < protocol.Quorum {
 		return fmt.Errorf("the rules of block version %d need %d replicas that know them, but these are still indexing old UUIDs, too old or unreachable: %s",
 			blockVersion, protocol.Quorum, protocol.AllParties&^supporters)

@@ -224,29 +224,20 @@ func (e *Exchange) findLiveStream(party protocol.PartyID, now time.Time) (newest
 // buildHeartbeat requires the mutex.
 func (e *Exchange) buildHeartbeat(now time.Time) *wire.Heartbeat {
 	reachable, duplicated := protocol.NewPartySet(e.self), protocol.NewPartySet()
-	version6Count := 0
 	for _, party := range protocol.AllParties.ListMembers() {
 		live, isDuplicated := e.findLiveStream(party, now)
 		if live != nil {
 			reachable = reachable.With(party)
-			if live.latest.RulesVersion >= protocol.BlockVersion6 {
-				version6Count++
-			}
 		}
 		if isDuplicated {
 			duplicated = duplicated.With(party)
 		}
 	}
-	// This delays only the activation. Afterwards the peers would refuse a replica that seems too old the entries that its index needs.
-	var supportedVersion uint32 = protocol.MaxBlockVersion
-	if e.local.IsIndexingOldUUIDs && e.local.RulesVersion < protocol.BlockVersion6 && version6Count < protocol.WeakQuorum {
-		supportedVersion = protocol.BlockVersion5
-	}
 	return &wire.Heartbeat{
 		InstanceId: e.instanceID, ClockMs: now.UnixMilli(), Ready: e.local.IsReady, Stalled: now.Sub(e.heightChangedAt) > stallTimeout,
 		SignerCount: uint32(e.local.SignerCount), ReachableParties: uint32(reachable), DuplicatedParties: uint32(duplicated),
 		Height: e.heads.lastHeight, BlockTimestampMs: e.local.BlockTimestampMS,
-		RulesVersion: uint32(e.local.RulesVersion), SupportedRulesVersion: supportedVersion,
+		RulesVersion: uint32(e.local.RulesVersion), SupportedRulesVersion: protocol.MaxBlockVersion, IndexingOldUuids: e.local.IsIndexingOldUUIDs,
 		PartyRulesVersion: uint32(e.local.PartyRulesVersion), ProgramVersion: e.programVersion, UnindexedSize: e.local.UnindexedSize,
 	}
 }
@@ -274,6 +265,7 @@ func convertHeartbeat(heartbeat *wire.Heartbeat, receivedAt time.Time, isDuplica
 		IsReachable: true, IsReady: heartbeat.Ready, IsStalled: heartbeat.Stalled, IsDuplicated: isDuplicated,
 		SignerCount: int(heartbeat.SignerCount), ClockOffset: time.UnixMilli(heartbeat.ClockMs).Sub(receivedAt),
 		UnindexedSize:         heartbeat.UnindexedSize,
+		IsIndexingOldUUIDs:    heartbeat.IndexingOldUuids,
 		ReachableParties:      protocol.PartySet(heartbeat.ReachableParties),
 		RulesVersion:          protocol.DecodeRulesVersion(heartbeat.RulesVersion),
 		SupportedRulesVersion: protocol.DecodeRulesVersion(heartbeat.SupportedRulesVersion),

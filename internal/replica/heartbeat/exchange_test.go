@@ -119,17 +119,16 @@ func TestPartyThatOmitsItsRulesIsOutdatedAfterAnActivation(t *testing.T) {
 }
 
 func TestIndexingReplicaDelaysOnlyTheActivation(t *testing.T) {
-	exchange, now := New(1, nil), time.Now()
-	exchange.local.IsIndexingOldUUIDs = true
-	for _, party := range []protocol.PartyID{2, 3, 4, 5} {
-		exchange.recordHeartbeat(party, new(stream), &wire.Heartbeat{ClockMs: now.UnixMilli(), SupportedRulesVersion: protocol.BlockVersion6}, now)
-	}
-	assert.CheckErrorText(t, exchange.ObserveParties(now).CheckRulesSupport(protocol.BlockVersion6), "party-1, party-6, party-7")
-	assert.RequireNoError(t, exchange.ObserveParties(now).CheckRulesSupport(protocol.BlockVersion5))
+	indexing, exchange, now := New(5, nil), New(1, nil), time.Now()
+	indexing.local.IsIndexingOldUUIDs = true
+	exchange.recordHeartbeat(5, new(stream), indexing.buildHeartbeat(now), now)
 	for _, party := range []protocol.PartyID{2, 3, 4} {
-		exchange.recordHeartbeat(party, new(stream), &wire.Heartbeat{ClockMs: now.UnixMilli(), RulesVersion: protocol.BlockVersion6}, now)
-		if version := exchange.ObserveParties(now)[0].SupportedRulesVersion; (version == protocol.BlockVersion6) != (party == 4) {
-			t.Errorf("the replica states version %d once %d peers have started version 6", version, party-1)
-		}
+		exchange.recordHeartbeat(party, new(stream), &wire.Heartbeat{ClockMs: now.UnixMilli(), RulesVersion: protocol.BlockVersion6, SupportedRulesVersion: protocol.BlockVersion6}, now)
+	}
+	assert.CheckErrorText(t, exchange.ObserveParties(now).CheckRulesSupport(protocol.BlockVersion6), "party-5, party-6, party-7")
+	assert.RequireNoError(t, exchange.ObserveParties(now).CheckRulesSupport(protocol.BlockVersion5))
+	// The peers refuse an outdated replica the entries that its index needs. One that replays hears no heartbeat.
+	if exchange.IsOutdated(5) {
+		t.Error("a replica that is indexing counts as too old for the active rules")
 	}
 }

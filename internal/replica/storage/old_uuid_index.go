@@ -40,8 +40,7 @@ type oldUUIDIndex struct {
 	isBuiltInBackground bool
 }
 
-// IsIndexingOldUUIDs reports whether the activation of block version 6 should wait for this store's index. It is false
-// after the activation, so that a replica which restarts does not seem too old for the rules.
+// IsIndexingOldUUIDs reports whether the activation of block version 6 should wait for this store's index.
 func (x *requestIndex) IsIndexingOldUUIDs() bool {
 	return !x.oldUUIDs.isCurrent.Load() && !x.oldUUIDs.isRequired.Load()
 }
