@@ -257,6 +257,30 @@ func TestLookupReadsTheMessageFromAnyPartyThatHasIt(t *testing.T) {
 	}
 }
 
+func TestSlowArchiveIsNotReportedAsArchived(t *testing.T) {
+	c := startCluster(t)
+	c.requireReceipt(newRequest("a"), c.signRequest(newRequest("a")))
+	var pendingCount atomic.Int64
+	// The archives answer after more than two rounds of reads.
+	c.setBehavior(protocol.AllParties, rewriteProofs(func(result *wire.JobResult) {
+		if len(result.Messages) > 0 && pendingCount.Add(1) <= 3*protocol.PartyCount {
+			result.Messages, result.HasPendingMessages = make([][]byte, len(result.Messages)), true
+		}
+	}))
+	c.requireReceipt(newRequest("a"), c.fetchReceipt("a"))
+
+	withholdMessages := func(isPending bool) behavior {
+		return rewriteProofs(func(result *wire.JobResult) {
+			result.Messages, result.HasPendingMessages = make([][]byte, len(result.Messages)), isPending
+		})
+	}
+	c.setBehavior(protocol.AllParties, withholdMessages(true))
+	_, err := c.client.CancelRequest(t.Context(), Request{RequestID: "a", KeyID: testKeyID, Message: []byte("another message")})
+	requireCode(t, AsError(err), CodeRequestIDConflict)
+	c.setBehavior(protocol.AllParties&^firstTwo, withholdMessages(false))
+	requireCode(t, c.fetchReceipt("a").Err, CodeArchived)
+}
+
 func TestArchivedMessageFailsNoOtherLookup(t *testing.T) {
 	c := startCluster(t)
 	archived, kept := Request{RequestID: "archived", KeyID: testKeyID, Message: []byte("old payout")}, newRequest("kept")

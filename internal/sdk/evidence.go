@@ -21,9 +21,11 @@ import (
 type evidence struct {
 	entrycodec.EntryList
 	// messages is that of a KIND_READ result.
-	messages  [][]byte
-	positions []uint32
-	head      *treeHead
+	messages [][]byte
+	// hasPendingMessages is true if the party may still get an empty message from a slow source.
+	hasPendingMessages bool
+	positions          []uint32
+	head               *treeHead
 	// leafIndexes holds the distinct Indexes, ascending.
 	leafIndexes []uint64
 	tree        *multiproof.Tree
@@ -89,7 +91,7 @@ func (s *submission) verifyEvidence(positions []uint32, result *wire.JobResult, 
 	if len(checkpoint.GetRoot()) != 32 || checkpoint.Size < s.head.Size {
 		return nil, fmt.Errorf("checkpoint has size %d and a root of %d bytes, expected at least %d and 32", checkpoint.GetSize(), len(checkpoint.GetRoot()), s.head.Size)
 	}
-	v := &evidence{EntryList: list, messages: result.Messages, positions: positions, head: s.head}
+	v := &evidence{EntryList: list, messages: result.Messages, hasPendingMessages: result.HasPendingMessages, positions: positions, head: s.head}
 	for i, position := range positions {
 		if !matchEntry(v, i) {
 			return nil, fmt.Errorf("entry of position %d does not match the request", position)

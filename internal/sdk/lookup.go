@@ -9,12 +9,16 @@ import (
 
 	"github.com/purlane/custody/internal/coordinator"
 	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 )
 
 // messageSearchTimeout bounds the wait for a message from the last two parties, if five lack it.
 const messageSearchTimeout = time.Second
+
+// messageRetryDelay separates two searches, because a throttled archive fails at once.
+const messageRetryDelay = 250 * time.Millisecond
 
 // loggedRequest is the verified entry that owns the request ID of a position.
 type loggedRequest struct {
@@ -99,10 +103,7 @@ func (s *submission) readOwners(positions []uint32) (complete []loggedRequest) {
 		}
 	}
 	if len(incomplete) > 0 {
-		s.workers.Go(func() {
-			s.searchMessages(incomplete, source)
-			s.resolveLogged(incomplete)
-		})
+		s.workers.Go(func() { s.resolveIncomplete(incomplete, source, proven.hasPendingMessages) })
 	}
 	if len(cancelled) > 0 {
 		s.workers.Go(func() {
@@ -117,10 +118,35 @@ func (s *submission) readOwners(positions []uint32) (complete []loggedRequest) {
 	return complete
 }
 
+// resolveIncomplete resolves the requests whose messages source has not sent. While slow archives may
+// have a message, it asks again until the submission ends, so that its lookup gets no ErrArchived.
+func (s *submission) resolveIncomplete(requests []loggedRequest, source protocol.PartySet, isPending bool) {
+	if isPending {
+		source = 0
+	}
+	for !s.searchMessages(requests, source) {
+		var decided, pending []loggedRequest
+		for _, logged := range requests {
+			if len(logged.message) > 0 || logged.conflictsWith(&s.items[logged.position].Request) {
+				decided = append(decided, logged)
+			} else {
+				pending = append(pending, logged)
+			}
+		}
+		s.workers.Go(func() { s.resolveLogged(decided) })
+		if len(pending) == 0 || wait.SleepFor(s.ctx, messageRetryDelay) != nil {
+			return
+		}
+		requests, source = pending, 0
+	}
+	s.resolveLogged(requests)
+}
+
 // searchMessages asks all parties outside answered for the messages of requests. It
 // returns without one only if the submission ends, or after five parties have answered:
-// three honest ones then lack it, and have sent the true salt.
-func (s *submission) searchMessages(requests []loggedRequest, answered protocol.PartySet) {
+// three honest ones have then sent the true salt. isConclusive is false unless it has all
+// messages, or five parties lack the others and wait for no source.
+func (s *submission) searchMessages(requests []loggedRequest, answered protocol.PartySet) (isConclusive bool) {
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	ctx, cancel := context.WithCancel(s.ctx)
@@ -141,23 +167,28 @@ func (s *submission) searchMessages(requests []loggedRequest, answered protocol.
 			}
 		})
 	}
+	lacking := answered
 	awaited, timeout := s.epoch.connections.getResponsive(), time.After(messageSearchTimeout)
 	for answered.Count() < protocol.Quorum || awaited&^answered != 0 {
 		select {
 		case received := <-answers:
 			answered |= received.source
+			if !received.proven.hasPendingMessages {
+				lacking |= received.source
+			}
 			for i, position := range positions {
 				requests[i].recordMessage(received.proven, i, s.items[position].Message)
 			}
 			if !slices.ContainsFunc(requests, func(logged loggedRequest) bool { return len(logged.message) == 0 }) {
-				return
+				return true
 			}
 		case <-timeout:
 			awaited = 0
 		case <-ctx.Done():
-			return
+			return false
 		}
 	}
+	return lacking.Count() >= protocol.Quorum
 }
 
 // resolveLogged signs those of requests that are as expected and have their messages.

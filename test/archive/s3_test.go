@@ -234,9 +234,9 @@ func (c *s3Cluster) checkScatteredCalls(t testing.TB) {
 		t.Errorf("the retry of request %d has error %v", number, err)
 	}
 	// A party waits 1 s for the messages, and the lookups take 4 s of CPU time. So a busy machine causes
-	// the two codes of a timeout. TestScatteredMessagesAreFetchedConcurrently has that limit in virtual time.
+	// a timeout. TestScatteredMessagesAreFetchedConcurrently has that limit in virtual time.
 	for number, err := range callConcurrently(t, "lookups", 700_000, lookUpRequest) {
-		if code := client.AsError(err).Code; c.checksLatency || code != client.CodeArchived && code != client.CodeUnavailable {
+		if code := client.AsError(err).Code; c.checksLatency || code != client.CodeUnavailable {
 			t.Errorf("the lookup of request %d has error %v", number, err)
 			continue
 		}
@@ -339,8 +339,9 @@ func (c *s3Cluster) checkPausedBucket(t testing.TB) {
 	}
 	// The parties hold this entry, but not its message.
 	calls.Go(func() {
-		if _, refusal := c.fetchReceipt(t, 200_000); refusal == nil || refusal.Code != client.CodeArchived {
-			t.Errorf("the lookup of a held entry has error %v, expected the code archived", refusal)
+		request, _ := workload.BuildRequest(200_000)
+		if _, err := c.Client.GetReceipt(t.Context(), request.RequestID); err == nil || client.AsError(err).Code != client.CodeUnavailable {
+			t.Errorf("the lookup of a held entry has error %v, expected the code unavailable", err)
 		}
 	})
 	during := c.measureFreshPayouts(t, 12*time.Second)
