@@ -29,7 +29,7 @@ type AcceptOptions struct {
 	HistoryHash      string
 	HasNoHistoryHash bool
 	// UnbookedBatches states that the payment system has not booked these batches, and has discarded every copy
-	// and export of them. The ledger then omits their void and returned payouts for good, and returns the void ones.
+	// and export of them. The ledger then omits their void, returned and expired payouts for good, gives each a return, and lists an empty batch after them.
 	// Without the statement, a call fails with ErrStoppedPayouts if a batch above LastBatch has such a payout.
 	UnbookedBatches []int
 	// Keys is optional, and is the bank's current key list. The run fails if the ledger has
@@ -67,7 +67,8 @@ type Verdict int
 const (
 	// Accepted means that this call has added the payout to its batch.
 	Accepted Verdict = iota + 1
-	// AcceptedEarlier means that an earlier line, an earlier batch or the import has the payout.
+	// AcceptedEarlier means that an earlier line, an earlier batch or the import has the payout. So does
+	// a lost ledger's batch if a return with ReturnOptions.LogSize says so. The new batch then has and omits the payout.
 	AcceptedEarlier
 	// Rejected means that the payout is in no batch of this ledger.
 	Rejected
@@ -142,7 +143,11 @@ func (l *Ledger) Accept(ctx context.Context, receipts io.Reader, options AcceptO
 		a.batch.removeFile()
 		return &a.result, nil
 	}
-	batch, err := l.commitBatch(a.batch, record{})
+	var change record
+	if len(a.omittedIDs) > 0 {
+		change.Omitted = &omission{a.batch.Number, a.omittedIDs}
+	}
+	batch, err := l.commitBatch(a.batch, change)
 	if err != nil {
 		return nil, err
 	}
@@ -157,6 +162,9 @@ func (l *Ledger) startRun(ctx context.Context, options *AcceptOptions, result *R
 		return nil, err
 	}
 	if err := l.recordLastBooked(options); err != nil {
+		return nil, err
+	}
+	if err := l.commitChangedKeys(); err != nil {
 		return nil, err
 	}
 	if err := l.updateIndex(); err != nil {
@@ -193,6 +201,8 @@ type acceptance struct {
 	payments map[indexKey]string
 	// replacements maps a family to the ID of its replacement in batch.
 	replacements map[familyKey]string
+	// omittedIDs has the payouts of batch whose returns precede their acceptance.
+	omittedIDs []string
 	// revealedFamilies is record.Replacements for the imported IDs whose family the ledger lacks.
 	revealedFamilies map[string][]string
 	search           *replacementSearch
@@ -242,7 +252,7 @@ func (a *acceptance) inspectLine(line *receiptfile.Line) inspection {
 	case paid != nil && paid.reportLine != "":
 		result.Reason = paid.newFamilyError()
 		return result
-	case paid != nil:
+	case paid != nil && !paid.isOnlyReturned:
 		result.Verdict, result.Batch, result.Reason = AcceptedEarlier, paid.batch, nil
 		result.IsReturned = a.ledger.isReturned(signed.RequestID)
 		return result
@@ -281,6 +291,7 @@ func (a *acceptance) decideLine(line *receiptfile.Line, result *inspection) erro
 	}
 	if spelling, isInBatch := a.findInBatch(result.key); isInBatch && spelling == result.RequestID {
 		result.Verdict, result.Batch, result.Reason = AcceptedEarlier, a.batch.Number, nil
+		result.IsReturned = a.ledger.isReturned(spelling)
 	}
 	if result.Verdict == Rejected && result.payout != nil {
 		if err := a.completeReason(result); err != nil {
@@ -323,8 +334,18 @@ func (a *acceptance) decideLine(line *receiptfile.Line, result *inspection) erro
 		if !result.soleTime.IsZero() && (a.batch.SoleStart.IsZero() || result.soleTime.Before(a.batch.SoleStart)) {
 			a.batch.SoleStart = result.soleTime
 		}
-		a.result.AcceptedCount++
-		result.Verdict, result.Batch = Accepted, a.batch.Number
+		if payBy := result.payout.PayBy; payBy != "" {
+			a.batch.PayBy = min(payBy, cmp.Or(a.batch.PayBy, payBy))
+		}
+		result.Batch, result.IsReturned = a.batch.Number, a.ledger.isReturned(result.RequestID)
+		if result.IsReturned {
+			// The line stays in the batch, so that the history hash covers the payout and the index has its family.
+			a.omittedIDs, result.Verdict = append(a.omittedIDs, result.RequestID), AcceptedEarlier
+			a.result.AcceptedEarlierCount++
+		} else {
+			result.Verdict = Accepted
+			a.result.AcceptedCount++
+		}
 	}
 	if a.report != nil {
 		a.report(result.Decision)
@@ -375,19 +396,21 @@ func (a *acceptance) findInBatch(key batchKey) (spelling string, isInBatch bool)
 	return cmp.Or(spelling, key.canonicalID), isInBatch
 }
 
-// checkBatch returns an error if the new batch has a member of the family of the line's payout.
+// checkBatch returns the reason to reject the line's payout that the members of its family in the new batch give.
 func (a *acceptance) checkBatch(line *inspection) error {
+	var members []*payment
+	addMember := func(memberID string, isInBatch bool) {
+		if isInBatch {
+			members = append(members, &payment{requestID: memberID, batch: a.batch.Number})
+		}
+	}
 	memberID, isInBatch := a.replacements[line.payout.getFamilyKey()]
-	if !isInBatch {
-		memberID, isInBatch = a.findInBatch(line.key)
+	addMember(memberID, isInBatch)
+	addMember(a.findInBatch(line.key))
+	if line.payout.Replaces != "" {
+		addMember(a.findInBatch(computeBatchKey(line.payout.Replaces)))
 	}
-	if !isInBatch && line.payout.Replaces != "" {
-		memberID, isInBatch = a.findInBatch(computeBatchKey(line.payout.Replaces))
-	}
-	if !isInBatch {
-		return nil
-	}
-	return (&payment{requestID: memberID, batch: a.batch.Number}).newFamilyError()
+	return cmp.Or(a.ledger.checkReturned(members), a.ledger.checkFollowsReturns(line.payout, members))
 }
 
 // checkFileIntact fails if the file may have lost a receipt on which AcceptOptions.HasNoUnknownReplacements relies.

@@ -56,6 +56,8 @@ type batchInfo struct {
 	SoleTime  time.Time `json:"sole_time,omitzero"`
 	// PayoutSum covers the request IDs of the import and of all batches up to this one. Versions 1 and 2 lack it.
 	PayoutSum *idSum `json:"payout_sum,omitzero"`
+	// PayBy is the earliest pay_by of the batch, if it has one. Versions 1 and 2 lack it.
+	PayBy string `json:"pay_by,omitzero"`
 
 	// The remaining fields are derived from the journal. committedAt is by the local clock.
 	committedAt time.Time
@@ -129,10 +131,10 @@ func (w *batchWriter) removeFile() {
 	_ = os.Remove(w.file.Name()) // Open removes a file that remains.
 }
 
-// commitBatch commits the synced file of batch together with change, and publishes it.
-func (l *Ledger) commitBatch(batch *batchWriter, change record) (Batch, error) {
-	change.Batch = &batch.batchInfo
-	if err := l.commitRecords(change); err != nil {
+// commitBatch commits the synced file of batch as part of the last of changes, and publishes it.
+func (l *Ledger) commitBatch(batch *batchWriter, changes ...record) (Batch, error) {
+	changes[len(changes)-1].Batch = &batch.batchInfo
+	if err := l.commitRecords(changes...); err != nil {
 		return Batch{}, err
 	}
 	if err := l.publishBatch(); err != nil {
@@ -142,8 +144,8 @@ func (l *Ledger) commitBatch(batch *batchWriter, change record) (Batch, error) {
 	return l.describeBatch(l.getLastOrdinal())
 }
 
-// commitEmptyBatch commits change with a batch. Once the payment system has booked that, no backup without change runs.
-func (l *Ledger) commitEmptyBatch(change record) (Batch, error) {
+// commitEmptyBatch commits changes with a batch. Once the payment system has booked that, no backup without them runs.
+func (l *Ledger) commitEmptyBatch(changes ...record) (Batch, error) {
 	empty, err := l.startBatch()
 	if err != nil {
 		return Batch{}, err
@@ -152,7 +154,7 @@ func (l *Ledger) commitEmptyBatch(change record) (Batch, error) {
 		empty.removeFile()
 		return Batch{}, err
 	}
-	return l.commitBatch(empty, change)
+	return l.commitBatch(empty, changes...)
 }
 
 // publishBatch gives the last committed batch its name, unless it has it, and removes
@@ -237,7 +239,7 @@ func (b *batchInfo) scanFile(path string, visit func(line []byte, offset int64) 
 // ListBatches returns the batches above lastBatch, the last one that the payment
 // system has taken. It verifies their hashes, and those of the latest taken ones. It
 // fails with ErrDamaged if the ledger lacks lastBatch, and with ErrStoppedPayouts if
-// one of the batches may have a payout that is void or returned.
+// one of the batches may have a payout that is void, returned or expired.
 func (l *Ledger) ListBatches(lastBatch int) ([]Batch, error) {
 	if err := l.verifyBatches(lastBatch); err != nil {
 		return nil, err

@@ -37,7 +37,7 @@ func selectEndToEndID(payout *receipt.Payout, exportID string) string {
 // each time. It writes nothing if the batch is damaged, or has a payout without a scheme.
 //
 // It leaves out the payouts of ListOmittedPayouts. Until a run has stated that the batch is booked,
-// it fails with ErrStoppedPayouts if the ledger knows that another may be void or returned.
+// it fails with ErrStoppedPayouts if the ledger knows that another may be void, returned or expired.
 func (l *Ledger) ExportBatch(output io.Writer, number int) error {
 	if l.err != nil {
 		return l.err

@@ -11,7 +11,7 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
-// payment is a payout that is in a batch or in the import.
+// payment is a payout that is in a batch or in the import, or was in a batch of a lost ledger.
 type payment struct {
 	requestID string
 	// batch is 0 for the import.
@@ -20,6 +20,8 @@ type payment struct {
 	reportLine string
 	// isBareID means that the import has only an ID of the payout, which does not name its family.
 	isBareID bool
+	// isOnlyReturned means that the ledger has nothing of the payout but its return.
+	isOnlyReturned bool
 }
 
 func (p *payment) newFamilyError() error {
@@ -47,7 +49,10 @@ func (v *logView) findPayment(requestID string, loggedAt time.Time) (*payment, e
 	if paid, err := v.ledger.findExactPayment(requestID); paid != nil || err != nil {
 		return paid, err
 	}
-	// A return that the index lacks is that of a variant in the import.
+	if v.ledger.isReturnedEarly[requestID] {
+		return &payment{requestID: requestID, isOnlyReturned: true}, nil
+	}
+	// Any other return that the index lacks is that of a variant in the import.
 	if v.ledger.isReturned(requestID) {
 		return &payment{requestID: requestID, isBareID: true}, nil
 	}
@@ -186,12 +191,17 @@ func (v *logView) checkFamily(payout *loggedPayout) (reason, err error) {
 	if v.ledger.isRefused(getFamilyKey(payout.RequestID)) {
 		return fmt.Errorf("this bank has refused request_id %q, but not its first payout %q, which needs another replacement", payout.RequestID, payout.Replaces), nil
 	}
+	return v.ledger.checkFollowsReturns(payout, members), nil
+}
+
+// checkFollowsReturns fails unless payout is a replacement that was logged after each return of members.
+func (j *journal) checkFollowsReturns(payout *loggedPayout, members []*payment) error {
 	for _, member := range members {
-		if payout.Replaces == "" || !v.ledger.returnedAt[member.requestID].precedesPayout(payout) {
-			return fmt.Errorf("payout was logged before the return of %q, and only a replacement that is logged after that is paid", member.requestID), nil
+		if payout.Replaces == "" || !j.returnedAt[member.requestID].precedesPayout(payout) {
+			return fmt.Errorf("payout was logged before the return of %q, and only a replacement that is logged after that is paid", member.requestID)
 		}
 	}
-	return nil, nil
+	return nil
 }
 
 // checkReturned returns an error that names each of members without a return. An import can have

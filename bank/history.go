@@ -78,7 +78,11 @@ func (j *journal) computeHistoryHash(previousHash string, batch *batchInfo, refu
 	if batch.PayoutSum == nil {
 		return hex.EncodeToString(hashFields(sha256.Size, fields...))
 	}
-	hash := hashFields(chainPartSize, append(fields, j.keysHash)...)
+	fields = append(fields, j.keysHash)
+	if j.omissionSum != (idSum{}) {
+		fields = append(fields, j.omissionSum.String())
+	}
+	hash := hashFields(chainPartSize, fields...)
 	for _, part := range j.listStateParts(batch) {
 		hash = append(hash, part.hash...)
 	}
@@ -108,7 +112,7 @@ func (l *Ledger) computePayoutSum() (sum idSum, err error) {
 	return sum, nil
 }
 
-// GetHistoryHash returns 64 hexadecimal digits that cover the import, the key list, and all batches and refusals
+// GetHistoryHash returns 64 hexadecimal digits that cover the import, the key list, and all batches, refusals and omissions
 // up to the batch with this number. It returns "" unless this ledger has written that batch, or has verified its hash in Create.
 func (l *Ledger) GetHistoryHash(number int) string {
 	if ordinal := number - l.batches[0].Number; ordinal > 0 && ordinal < len(l.batches) || ordinal == 0 && l.hasVerifiedImport {

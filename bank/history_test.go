@@ -110,7 +110,7 @@ func TestSuccessorVerifiesItsImport(t *testing.T) {
 
 	// The successor's own hash serves the next one.
 	assert.RequireValue(createSuccessor(func(c *Config) {
-		c.Keys, c.Booked, c.LastBatch, c.HistoryHash = parseKeys("key-{0..9}"), strings.NewReader(formatRecords(first, second, third)), 4, b.getHistoryHash(4)
+		c.Keys, c.Booked, c.LastBatch, c.HistoryHash = parseKeys("key-{0..9}"), strings.NewReader(formatRecords(first, second, third)), 5, b.getHistoryHash(5)
 	}))
 }
 
@@ -195,5 +195,23 @@ func TestNarrowerKeyListStopsOlderBackups(t *testing.T) {
 		if _, err := backup.acceptExactly(AcceptOptions{LastBatch: 1, HistoryHash: b.getHistoryHash(1)}); !errors.Is(err, ErrDamaged) {
 			t.Errorf("after the list %q, the backup's error is %v, expected ErrDamaged", text, err)
 		}
+	}
+}
+
+func TestSuccessorWithChangedKeysStopsOlderBackups(t *testing.T) {
+	backup := newService(t).createBank(t, ownBank, ownKeys)
+	booked, moved := backup.signPayout("booked"), backup.signPayout("moved", setKey("key-2"))
+	backup.checkOutcome(booked, accepted)
+	options := AcceptOptions{LastBatch: 1, HistoryHash: backup.getHistoryHash(1)}
+	b := assert.RequireValue(backup.createSuccessorWith(t, Config{
+		Keys: parseKeys("key-0"), HasChangedKeys: true, Booked: strings.NewReader(formatRecords(booked)), LastBatch: 1, HistoryHash: options.HistoryHash,
+	}))
+	for range 2 {
+		if batches := assert.RequireValue(b.acceptExactly(options, moved)).Batches; len(batches) != 1 || batches[0].PayoutCount != 0 {
+			t.Fatalf("batches are %+v, expected one empty batch", batches)
+		}
+	}
+	if _, err := backup.acceptExactly(AcceptOptions{LastBatch: 2, HistoryHash: b.getHistoryHash(2)}, moved); !errors.Is(err, ErrDamaged) {
+		t.Errorf("the backup's error is %v, expected ErrDamaged", err)
 	}
 }

@@ -45,7 +45,7 @@ type record struct {
 	// LastBooked is a batch that the bank has stated to be booked. HasNoHistoryHash means that it gave no hash of it.
 	LastBooked       int  `json:"last_booked,omitzero"`
 	HasNoHistoryHash bool `json:"no_history_hash,omitzero"`
-	// Omitted follows the statement that its batch is unbooked. It also returns each payout that has no return.
+	// Omitted follows the statement that its batch is unbooked, or accompanies that batch. It also returns each payout that has no return.
 	Omitted *omission `json:"omitted,omitzero"`
 	// VoidsChecked is a batch that omits every payout that the present voids cover.
 	VoidsChecked int `json:"voids_checked,omitzero"`
@@ -63,6 +63,8 @@ type record struct {
 	HasNoUnknownReplacements bool `json:"no_unknown_replacements,omitzero"`
 	// Returned is the request ID of a returned payout.
 	Returned string `json:"returned,omitzero"`
+	// PrecedesAcceptance accompanies Returned, and means that the ledger lacked the payout.
+	PrecedesAcceptance bool `json:"precedes_acceptance,omitzero"`
 	// Position accompanies Returned and Omitted. Version 1 has only Time.
 	Position *logPosition `json:"position,omitzero"`
 	// Refused holds the first payouts' IDs of the families that are never paid.
@@ -92,6 +94,10 @@ type journal struct {
 	returnedAt map[string]logPosition
 	// returnedIDs has the keys of returnedAt in the order of the journal.
 	returnedIDs []string
+	// isReturnedEarly has the returns with record.PrecedesAcceptance.
+	isReturnedEarly map[string]bool
+	// omissionSum covers the IDs of all omitted payouts.
+	omissionSum idSum
 	// refusedIDs has the spelling in which each family was refused, and refusalSum covers its keys.
 	refusedIDs        map[familyKey]string
 	refusalSum        idSum
@@ -100,6 +106,7 @@ type journal struct {
 	keysHash           string
 	lastBooked         int
 	hasVerifiedImport  bool
+	hasChangedKeys     bool
 	hasNoEarlyRequests bool
 	// importedReplacements is record.Replacements. Their order of payment is unknown.
 	importedReplacements     map[familyKey][]string
@@ -144,8 +151,13 @@ func (j *journal) applyRecord(next *record) {
 	if next.Returned != "" {
 		j.addReturn(next.Returned, next)
 	}
+	if next.PrecedesAcceptance {
+		j.isReturnedEarly[next.Returned] = true
+	}
 	if next.Omitted != nil {
-		j.addOmission(next)
+		for _, requestID := range next.Omitted.RequestIDs {
+			addID(&j.omissionSum, requestID)
+		}
 	}
 	if next.VoidsChecked != 0 {
 		j.batches[next.VoidsChecked-j.batches[0].Number].checkedVoids = j.voids
@@ -164,6 +176,9 @@ func (j *journal) applyRecord(next *record) {
 	}
 	if next.Batch != nil {
 		j.addBatch(next)
+	}
+	if next.Omitted != nil {
+		j.addOmission(next)
 	}
 }
 
@@ -200,7 +215,7 @@ func (j *journal) addBatch(next *record) {
 		previous, previousHash = j.digests[len(j.digests)-1], j.batches[j.getLastOrdinal()].historyHash
 	} else {
 		j.importedSoleKeys, j.bareIDSize = next.SoleKeys, *cmp.Or(next.BareIDSize, &batch.Size)
-		j.lastBooked, j.hasVerifiedImport = batch.Number, next.HistoryHash != ""
+		j.lastBooked, j.hasVerifiedImport, j.hasChangedKeys = batch.Number, next.HistoryHash != "", next.HasChangedKeys
 	}
 	batch.historyHash = cmp.Or(next.HistoryHash, j.computeHistoryHash(previousHash, &batch, next.Refused))
 	batch.committedAt, batch.checkedVoids, batch.earlierReturnCount = next.Time, j.voids, len(j.returnedIDs)

@@ -185,3 +185,13 @@ func (l *Ledger) loadCurrentKeys(current *KeyList) (*KeyList, error) {
 	}
 	return keys, nil
 }
+
+// commitChangedKeys writes the first batch of a successor with Config.HasChangedKeys. Its key list
+// may permit less than the one that its history hash covers, so it needs the empty batch of SetKeys.
+func (l *Ledger) commitChangedKeys() error {
+	if !l.hasChangedKeys || l.batches[0].Number == 0 || l.getLastOrdinal() > 0 {
+		return nil
+	}
+	_, err := l.commitEmptyBatch(record{Keys: l.keysText, KeysPath: l.keysPath})
+	return err
+}

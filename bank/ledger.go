@@ -101,7 +101,7 @@ func newLedger(directory string) *Ledger {
 		directory: directory,
 		journal: journal{
 			returnedAt: map[string]logPosition{}, refusedIDs: map[familyKey]string{}, hasPendingRefusal: map[familyKey]bool{},
-			importedReplacements: map[familyKey][]string{},
+			importedReplacements: map[familyKey][]string{}, isReturnedEarly: map[string]bool{},
 		},
 		index:   index{directory: filepath.Join(directory, indexDirectoryName), chunkSize: defaultChunkSize},
 		getTime: time.Now, fetchState: logclient.FetchCurrentState,
@@ -160,7 +160,8 @@ type Config struct {
 	// and a successor without a HistoryHash needs one of the two.
 	Refused       io.Reader
 	HasNoRefusals bool
-	// HasChangedKeys states that Keys is later than the key list that HistoryHash covers.
+	// HasChangedKeys states that Keys is later than the key list that HistoryHash covers. The first run then lists an
+	// empty batch, after which no backup with the earlier list runs.
 	HasChangedKeys bool
 	// HasVerbatimIDs states that no line of Paid has quotes or further fields around its ID.
 	HasVerbatimIDs bool

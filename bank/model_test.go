@@ -53,6 +53,8 @@ type model struct {
 	// bookedIDs holds the payouts that each bank has paid.
 	bookedIDs [2][]string
 	isBooked  map[string]bool
+	// isStopped holds the payouts that were returned before their booking.
+	isStopped map[string]bool
 	// isVoid holds the payouts that a void has covered so far.
 	isVoid      map[string]bool
 	submitterID string
@@ -179,8 +181,8 @@ func (m *model) bookPayout(bank int, payout *receipt.Payout) {
 	switch {
 	case m.isBooked[id]:
 		m.t.Fatalf("%s is paid twice", id)
-	case m.isVoid[id] || payout.CheckDate(m.now) != nil:
-		m.t.Fatalf("%s is paid although it is void or expired", id)
+	case m.isVoid[id] || m.isStopped[id] || payout.CheckDate(m.now) != nil:
+		m.t.Fatalf("%s is paid although it is void, stopped or expired", id)
 	case payout.Account == "" || payout.Scheme != "" && payout.DebtorAccount != ownAccount:
 		m.t.Fatalf("%s is paid to %q from %q, expected an instruction with the key's account", id, payout.Account, payout.DebtorAccount)
 	case owner == nil:
@@ -312,6 +314,26 @@ func (m *model) returnPayout() {
 	}
 }
 
+// stopPayout returns a payout whose batch is unbooked, and loses the ledger. Only the replacement may be paid.
+func (m *model) stopPayout() {
+	owner := m.addObligation(m.random.IntN(2))
+	b := m.banks[owner.bank]
+	owner.first = m.signPayout(owner, nil, setBank(b.name))
+	stoppedID := owner.first.RequestID
+	_, _, err := b.runAccept(0, owner.first)
+	assert.RequireNoError(m.t, err)
+	if m.random.IntN(2) == 0 {
+		b.takeBackup()
+	}
+	b.returnSizes[stoppedID] = assert.RequireValue(b.returnWithOptions(0, ReturnOptions{}, stoppedID))
+	m.isStopped[stoppedID] = true
+	replacement := m.signPayout(owner, owner.first, setBank(b.name))
+	m.loseLedger(owner.bank)
+	if decisions := m.presentReceipts(owner.bank, owner.first, replacement); owner.heldID != replacement.RequestID {
+		m.t.Fatalf("the replacement of the stopped payout %s is not paid: %+v", stoppedID, decisions)
+	}
+}
+
 // settleObligation follows the reissue rules, without knowing whether the payout was paid.
 func (m *model) settleObligation(owner *obligation) {
 	countRecoveries := func() int {
@@ -348,7 +370,7 @@ func (m *model) runHistory() {
 	settleRandom := func() { m.settleObligation(m.obligations[m.random.IntN(len(m.obligations))]) }
 	actions := slices.Concat(
 		slices.Repeat([]func(){m.presentRandomFile}, 6), slices.Repeat([]func(){m.issuePayout, m.reissuePayout, m.stealPayout, m.returnPayout}, 3),
-		[]func(){m.moveKey, m.voidStolenSubmitter, passDay, settleRandom, m.presentWithWrongClock, m.misdirectPayout, m.stealFamily, func() { m.loseLedger(m.random.IntN(2)) }},
+		[]func(){m.moveKey, m.voidStolenSubmitter, passDay, settleRandom, m.presentWithWrongClock, m.misdirectPayout, m.stealFamily, m.stopPayout, func() { m.loseLedger(m.random.IntN(2)) }},
 	)
 	for range 100 {
 		actions[m.random.IntN(len(actions))]()
@@ -371,7 +393,8 @@ func TestModel(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			m := &model{
 				service: &service{Cluster: shared.Cluster, now: startTime}, t: t, random: rand.New(rand.NewPCG(seed, 0)), names: [2]string{ownBank, otherBank},
-				soleFrom: startTime, submitterID: "backend", ownerByID: map[string]*obligation{}, isBooked: map[string]bool{}, isVoid: map[string]bool{}, counts: counts,
+				soleFrom: startTime, submitterID: "backend", ownerByID: map[string]*obligation{}, isBooked: map[string]bool{}, isStopped: map[string]bool{},
+				isVoid: map[string]bool{}, counts: counts,
 			}
 			for bank := range m.banks {
 				m.banks[bank] = m.createModelBank(bank)

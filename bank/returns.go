@@ -34,7 +34,8 @@ func (l *Ledger) computePosition(state *logclient.CurrentState) *logPosition {
 // ReturnOptions configures RecordReturnsWithOptions.
 type ReturnOptions struct {
 	// LogSize is 0 for new returns. To repeat returns after a restore, it is what
-	// GetReturnLogSize gave for them then, so that their replacements stay payable.
+	// GetReturnLogSize gave for them then, so that their replacements stay payable. The ledger
+	// may then lack a payout, whose batch was lost before it was booked, and never hands it over.
 	LogSize uint64
 	// EpochURLs and Timeout are as in AcceptOptions.
 	EpochURLs []string
@@ -80,9 +81,10 @@ func (l *Ledger) RecordReturnsWithOptions(ctx context.Context, options ReturnOpt
 			return 0, l.index.discardIfCorrupt(err)
 		}
 		if paid == nil {
-			return 0, fmt.Errorf("this ledger has not accepted request_id %.128q, so no return is recorded; `custody bank refuse` records that a payout is never paid", requestID)
-		}
-		if paid.batch == 0 {
+			if err := view.checkEarlyReturn(requestID, options.LogSize); err != nil {
+				return 0, err
+			}
+		} else if paid.batch == 0 {
 			// A replacement names the logged ID, so a return under another spelling permits none.
 			if entry, err := view.findRequest(requestID); err != nil {
 				return 0, fmt.Errorf("no return is recorded, because the parties have not said whether request_id %q is in the log: %w", requestID, err)
@@ -90,9 +92,25 @@ func (l *Ledger) RecordReturnsWithOptions(ctx context.Context, options ReturnOpt
 				return 0, fmt.Errorf("request_id %q matches the import but is not in the log, so no return is recorded; pass the ID as its receipt has it, with the same letter case and leading zeros", requestID)
 			}
 		}
-		records = append(records, record{Returned: requestID, Position: position})
+		records = append(records, record{Returned: requestID, PrecedesAcceptance: paid == nil, Position: position})
 	}
 	return len(records), l.commitRecords(records...)
+}
+
+// checkEarlyReturn fails unless a lost ledger can have recorded the return of requestID at logSize.
+func (v *logView) checkEarlyReturn(requestID string, logSize uint64) error {
+	if logSize == 0 {
+		return fmt.Errorf("this ledger has not accepted request_id %.128q, so no return is recorded; `custody bank refuse` records that a payout is never paid; "+
+			"to repeat a return of a lost ledger, pass its --log-size, or --log-size %d if you have stored none", requestID, v.openedSize)
+	}
+	entry, err := v.findRequest(requestID)
+	if err != nil {
+		return fmt.Errorf("no return is recorded, because the parties have not said whether request_id %.128q is in the log: %w", requestID, err)
+	}
+	if entry == nil || entry.Index >= logSize {
+		return fmt.Errorf("this ledger has not accepted request_id %.128q, and the log of size %d lacks it, so no return is recorded; correct the ID or --log-size", requestID, logSize)
+	}
+	return nil
 }
 
 // GetReturnLogSize returns the size that the log had at the return of requestID, or 0 if the

@@ -16,7 +16,7 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
-// A payout is stopped if it became void or was returned after its batch was written. A refusal needs a return first.
+// A payout is stopped if it became void, was returned or expired after its batch was written. A refusal needs a return first.
 // No call hands over a batch with a stopped payout unless a run has stated that the batch is booked. The ledger
 // cannot know that a copy is not being booked at this moment, so it omits the payout only on the bank's statement.
 
@@ -27,7 +27,7 @@ const (
 	maxNamedPayouts = 10
 )
 
-// ErrStoppedPayouts means that a batch that may be unbooked has a void or returned payout. See AcceptOptions.UnbookedBatches.
+// ErrStoppedPayouts means that a batch that may be unbooked has a void, returned or expired payout. See AcceptOptions.UnbookedBatches.
 var ErrStoppedPayouts = errors.New("a batch with a stopped payout must not be booked as it is")
 
 // omission is the journal's record of payouts that the payment system never gets.
@@ -94,6 +94,20 @@ func (j *journal) hasUncheckedVoids(ordinal int) bool {
 	return j.batches[ordinal].Count > 0 && !slices.Equal(j.batches[ordinal].checkedVoids, j.voids)
 }
 
+// findExpiredPayouts returns the payouts that a batch does not omit, and whose pay_by has passed.
+func (l *Ledger) findExpiredPayouts(ordinal int) (stopReasons, error) {
+	batch, now, reasons := &l.batches[ordinal], l.getTime(), stopReasons{}
+	if earliest := (receipt.Payout{PayBy: batch.PayBy}); batch.PayoutSum != nil && earliest.CheckDate(now) == nil {
+		return reasons, nil
+	}
+	return reasons, l.scanBookablePayouts(ordinal, func(payout *receipt.Payout, _ []byte, _ int64) error {
+		if payout.CheckDate(now) != nil {
+			reasons[payout.RequestID] = "past its pay_by " + payout.PayBy
+		}
+		return nil
+	})
+}
+
 // checkBookable fails if a batch from firstOrdinal to lastOrdinal may have a stopped payout. It does not ask the parties.
 func (l *Ledger) checkBookable(firstOrdinal, lastOrdinal int) error {
 	returned, err := l.findReturnedPayouts(firstOrdinal)
@@ -101,8 +115,13 @@ func (l *Ledger) checkBookable(firstOrdinal, lastOrdinal int) error {
 		return err
 	}
 	for ordinal := firstOrdinal; ordinal <= lastOrdinal; ordinal++ {
-		if len(returned[ordinal]) > 0 {
-			return l.newStoppedError(ordinal, returned[ordinal])
+		reasons, err := l.findExpiredPayouts(ordinal)
+		if err != nil {
+			return err
+		}
+		maps.Copy(reasons, returned[ordinal])
+		if len(reasons) > 0 {
+			return l.newStoppedError(ordinal, reasons)
 		}
 		if l.hasUncheckedVoids(ordinal) {
 			return fmt.Errorf("%w: batch %d is older than a void that may cover its payouts; run `custody bank accept` with the payment system's --last-batch first", ErrStoppedPayouts, l.batches[ordinal].Number)
@@ -155,7 +174,7 @@ func (v *logView) findVoidReason(requestID string) (string, error) {
 }
 
 // omitStoppedPayouts makes the batches above options.LastBatch bookable, or fails. Each omitted payout
-// gets a return at position, unless it has one.
+// gets a return at position, unless it has one. An empty batch follows, whose hash covers the omissions.
 func (v *logView) omitStoppedPayouts(options *AcceptOptions, position *logPosition) error {
 	l := v.ledger
 	for _, number := range options.UnbookedBatches {
@@ -171,11 +190,17 @@ func (v *logView) omitStoppedPayouts(options *AcceptOptions, position *logPositi
 	var records []record
 	var failures []error
 	for ordinal := firstOrdinal; ordinal < len(l.batches); ordinal++ {
-		number, reasons, change := l.batches[ordinal].Number, stopReasons{}, record{}
+		number, change := l.batches[ordinal].Number, record{}
+		reasons, err := l.findExpiredPayouts(ordinal)
+		if err != nil {
+			return err
+		}
 		if l.hasUncheckedVoids(ordinal) {
-			if reasons, err = v.findVoidPayouts(ordinal); err != nil {
+			void, err := v.findVoidPayouts(ordinal)
+			if err != nil {
 				return err
 			}
+			maps.Copy(reasons, void)
 			change.VoidsChecked = number
 		}
 		maps.Copy(reasons, returned[ordinal])
@@ -194,7 +219,13 @@ func (v *logView) omitStoppedPayouts(options *AcceptOptions, position *logPositi
 	if len(failures) > 0 {
 		return errors.Join(failures...)
 	}
-	return l.commitRecords(records...)
+	if !slices.ContainsFunc(records, func(change record) bool { return change.Omitted != nil }) {
+		return l.commitRecords(records...)
+	}
+	if _, err := l.commitEmptyBatch(append(records, record{})...); err != nil {
+		return err
+	}
+	return l.updateIndex()
 }
 
 // ListOmittedPayouts returns the request IDs that the batch with this number has, but that its listed file

@@ -16,9 +16,11 @@ The parts have 32 to 64 bits. That is enough for a bank's own mistakes, and whoe
 The same `--paid` file would then not give the same hash. So `init` does not notice a booked line whose other fields were edited.
 
 **Returns are not covered.** A ledger that lacks one only rejects a replacement, and a batch for each return would double the bank's bookings.
+That reasoning missed the payouts of unbooked batches, which [a recovery then paid](bugs/review-recovery-pays-stopped-payout.md).
 
 **Only a narrower key list writes a batch.** With a batch for every change, the usual "add a key and accept again" would list an empty batch first. A backup that lacks a wider list only rejects more.
-The price is `--keys-changed`, since the current list can be later than the last hash.
+The price is `--keys-changed`, since the current list can be later than the last hash. Such a successor's first run writes the empty batch.
+`init` does not, because a crash would leave a pending batch without a journal, which looks like a damaged ledger.
 
 ## Cost
 

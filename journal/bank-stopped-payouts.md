@@ -20,6 +20,27 @@ A successor imports the omitted lines too, because the batch's hash covers them,
 
 The ledger cannot take back a file that it has listed. So the guide has the bank repeat the run if a booking is delayed, and `bank return` names a batch that may be unbooked.
 
+## A payout that expires
+
+`pay_by` is the last day on which the bank may pay, and the guide sends a delayed booking back to `accept`. That run still listed an expired payout. Nothing was paid twice, but the bank paid after the signed day.
+So expiry now stops a payout as a void does. The journal has each batch's earliest `pay_by`, and a run reads the batch only after that day, or if an earlier version wrote it.
+
+## A return whose batch is lost
+
+A recovered ledger can lack the unbooked batch of a returned payout.
+
+| Option | Why not, or why |
+|---|---|
+| Change the guide: accept, repeat the returns, then omit | A run would list the stopped payout in between, and reject its replacement. |
+| Record the return, and never accept the ID | No hash would cover it, so the next successor would depend on the return again. The ledger would also not know a stopped replacement's family, and would pay its withheld first payout. |
+| Write an empty batch for each return | It follows the unbooked batch, so the payment system has its hash no earlier. |
+| **Record the return, and omit the payout from the batch that gets it** | Chosen. The result equals that of an ordinary omission. |
+
+No check can notice a forgotten return before that booking. The backup, the payment system's hash and the log are then the same as if the bank had never recorded it.
+So the guide has the bank back up after a return, and tell the platform only after the booking.
+
+An omission also writes an empty batch, and the chain covers the omitted IDs. Otherwise a backup from before the omission passed the hash of the reduced batch, and exported it whole.
+
 ## How a run finds the void payouts
 
 A batch has neither submitters nor log times. A second file for each batch could hold them, but every run would pay for it, and the batches of earlier versions would still need another way.

@@ -88,7 +88,7 @@ type bankInitCommand struct {
 	NoHistoryHash     bool         `xor:"hash" help:"State that there is no such hash, or that an earlier version wrote that batch, and that you have checked the files yourself. The journal records it."`
 	Refused           string       `xor:"refusals" placeholder:"FILE" help:"To succeed a lost ledger: the receipts of all refusals up to that batch."`
 	NoRefusals        bool         `xor:"refusals" help:"State that the lost ledger had no refusal. --no-history-hash needs this or --refused."`
-	KeysChanged       bool         `help:"State that --keys is a later list than the one that the history hash covers."`
+	KeysChanged       bool         `help:"State that --keys is a later list than the one that the history hash covers. The first run then lists an empty batch."`
 }
 
 // openPayments refuses a pipe, since an import cannot be repeated.
@@ -166,7 +166,7 @@ type bankRunFlags struct {
 	LastBatch             int         `required:"" placeholder:"N" help:"The last batch that the payment system has taken, by its own records; 0 at first."`
 	HistoryHash           string      `xor:"hash" placeholder:"HEX" help:"The history hash that was printed for that batch, by the same records. It reveals a backup that has another history under the same numbers, and is required if N is not 0."`
 	NoHistoryHash         bool        `xor:"hash" help:"State that the payment system has stored no hash of that batch. This risks paying again from a restored ledger, and the journal records it."`
-	UnbookedBatch         []int       `placeholder:"N" help:"State that the payment system has not booked this batch, and has discarded every copy and export of it. The ledger then lists it without its void and returned payouts, for good. Repeatable."`
+	UnbookedBatch         []int       `placeholder:"N" help:"State that the payment system has not booked this batch, and has discarded every copy and export of it. The ledger then lists it without its void, returned and expired payouts, for good, and an empty batch after it. Repeatable."`
 	NoUnknownReplacements bool        `help:"State that no payout that --paid gave as an ID is a replacement, except those whose receipts accept has been passed. The ledger keeps the statement."`
 	epochURLFlags
 	Receipts string `arg:"" help:"File with one JSON receipt a line."`

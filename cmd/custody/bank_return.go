@@ -14,7 +14,7 @@ import (
 
 type bankReturnCommand struct {
 	Ledger  ledgerFlags `embed:""`
-	LogSize uint64      `placeholder:"N" help:"Only to repeat returns after a restore: the log size that this command printed for them."`
+	LogSize uint64      `placeholder:"N" help:"Only to repeat returns after a restore: the log size that this command printed for them. The ledger may then lack a payout, and never pays it."`
 	epochURLFlags
 	File       string   `placeholder:"FILE" help:"An ISO 20022 pacs.004 file with the returns, in place of request IDs. All of them are recorded, or none."`
 	RequestIDs []string `arg:"" optional:"" name:"request-id" help:"The request IDs of the payouts."`
@@ -58,7 +58,8 @@ func (c *bankReturnCommand) Run(ctx context.Context) error {
 	}
 	numbers, err := ledger.ListBatchesWithReturns()
 	for _, number := range numbers {
-		fmt.Fprintf(os.Stderr, "Batch %d has a returned payout. If it is not booked yet, discard its listed file and its exports, and repeat `custody bank accept`.\n", number)
+		fmt.Fprintf(os.Stderr, "Batch %d has a returned payout. If it is not booked yet, discard its listed file and its exports, repeat `custody bank accept`, "+
+			"and tell the platform only after the booking.\n", number)
 	}
 	return err
 }
