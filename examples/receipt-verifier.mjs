@@ -164,9 +164,18 @@ const buildLenientPattern = (text) => Array.from(text, (character) => {
   return String.raw`(?:${character === "u" ? "" : "\\\\?"}${character}|\\(?:u00|x)(?:${codes.join("|")}))`;
 }).join("");
 
-// Matches if a JSON parser, however lenient, could find a payout's type in the visible ASCII of a message.
-const payoutTypeSyntax = new RegExp(
-  String.raw`${buildLenientPattern("type")}(?:[:=>]*["']["':=>]*|["':=>]*(?=[/#]|\\[^"]).*)${buildLenientPattern("custody/payout/")}`, "i");
+const typePrefixSyntax = new RegExp(buildLenientPattern("custody/payout/"), "i");
+const quotedTypeSyntax = new RegExp(`${buildLenientPattern("type")}[:=>]*["']["':=>]*${typePrefixSyntax.source}`, "i");
+// A comment or an escape follows the name, so the value may be anywhere after it.
+const interruptedTypeSyntax = new RegExp(String.raw`${buildLenientPattern("type")}["':=>]*(?=[/#]|\\[^"])`, "i");
+
+// Is true if a JSON parser, however lenient, could find a payout's type in the visible ASCII of a message. It takes linear time.
+function hasPayoutType(message) {
+  const text = message.replace(/[^!-~]/g, "");
+  if (quotedTypeSyntax.test(text)) return true;
+  const name = interruptedTypeSyntax.exec(text);
+  return name !== null && typePrefixSyntax.test(text.slice(name.index + name[0].length));
+}
 
 const optionalMembers = ["account", "executing_bank", "pay_by", "replaces"];
 const payoutMembers = ["amount", "beneficiary", "currency", "key_id", "reference", "request_id", "type"];
@@ -220,7 +229,7 @@ function parseMembers(bytes, subject, requiredNames, optionalNames) {
 // Returns the members of a canonical payout message, or null for an opaque message.
 function parsePayout(message) {
   const text = decodeLatin1(message);
-  if (!payoutTypeSyntax.test(text.replace(/[^!-~]/g, ""))) return null;
+  if (!hasPayoutType(text)) return null;
   const isPrivate = text.endsWith('"type":"custody/payout/v4"}');
   const payout = parseMembers(message, "payout message", ...(isPrivate ? [privateMembers, ["pay_by", "replaces"]] : [payoutMembers, optionalMembers]));
   const version = isPrivate ? 4 : "replaces" in payout ? 3 : optionalMembers.some((name) => name in payout) ? 2 : 1;

@@ -11,4 +11,6 @@ Status: fixed. Rank 2.
 **Fix.** After a call has timed out, the gateway [waits only 0.25 s](../gateway-rounds.md#a-service-that-hangs) for that service, until it answers again. The service treats its endpoint alike. The script now shows a p99 of 0.42 s, and no miss in 1,920 payouts.
 The batches of an outage's first 3 s still wait for the whole timeout. After an outage, a service that needs more than 0.25 s leaves payouts `unavailable` until its first answer.
 
-**Test.** `TestServerThatHasTimedOutGetsAShortWaitUntilItAnswers` in `internal/approver/service`.
+Both clients also keep retries out of the batches of first attempts, and give them at most half of the calls. That alone left 184 misses and a p99 of 3.2 s. With both changes the p99 was 0.28 s.
+
+**Test.** The case `slow retries` in `TestClientsWithFaultyGateways`, and `TestServerThatHasTimedOutGetsAShortWaitUntilItAnswers` in `internal/approver/service`.

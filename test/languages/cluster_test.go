@@ -84,7 +84,6 @@ func checkEachMethod(t *testing.T, client driver, running *cluster.Cluster) {
 	cancelRequest := func(requestID string) call {
 		return call{Method: "cancel_request", RequestID: requestID, KeyID: "key-0"}
 	}
-	// A lone surrogate makes the whole body invalid.
 	checkOutcomes(t, client.runScript(t, newScript(running,
 		newPayoutCall("first", "A"), newPayoutCall("surrogate", `\ud800`), newPayoutCall("chinese", "山田"), newPayoutCall("last", "B"),
 		signMessage(oddID, "key-0"), signMessage("typo", "key-9"), cancelRequest("unused"),
@@ -94,6 +93,8 @@ func checkEachMethod(t *testing.T, client driver, running *cluster.Cluster) {
 		newPayoutCall("first", "A"), newPayoutCall("last", "other"), newPayoutCall("unused", "A"),
 		call{Method: "get_receipt", RequestID: oddID}, call{Method: "get_receipt", RequestID: "typo"}, cancelRequest(oddID), signMessage("derived", "merchant-new"),
 	)), `"instruction"`, "request_id_conflict: ", "cancelled: ", `"w6k="`, "not_found: ", `"receipt"`, `"signature"`)
+	checkOutcomes(t, client.runScript(t, newScript(running, signMessage(".", "key-0"), signMessage("..", "key-0"))), `"signature"`, `"signature"`)
+	checkOutcomes(t, client.runScript(t, newScript(running, call{Method: "get_receipt", RequestID: "."}, call{Method: "get_receipt", RequestID: ".."})), `"signature"`, `"signature"`)
 	wrongToken := newScript(running, newPayoutCall("other", "A"))
 	wrongToken.Token = "wrong"
 	checkOutcomes(t, client.runScript(t, wrongToken), "unauthenticated: ")

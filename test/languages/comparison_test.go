@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"testing"
 
@@ -168,19 +167,13 @@ func listComparisonCases() (cases []comparisonCase) {
 
 // startReceiptServer answers each payout with the receipt of its request ID.
 func startReceiptServer(t *testing.T, receipts map[string]*receipt.Receipt) (url string) {
-	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		var body struct{ Payouts []payoutFields }
-		if err := json.NewDecoder(request.Body).Decode(&body); err != nil {
-			t.Error(err)
-		}
+	return startBatchServer(t, func(response http.ResponseWriter, payouts []payoutFields) {
 		var results []map[string]*receipt.Receipt
-		for _, payout := range body.Payouts {
+		for _, payout := range payouts {
 			results = append(results, map[string]*receipt.Receipt{"receipt": receipts[payout["request_id"]]})
 		}
 		fmt.Fprintf(response, `{"results":%s}`, assert.RequireValue(json.Marshal(results)))
-	}))
-	t.Cleanup(server.Close)
-	return server.URL
+	})
 }
 
 func TestClientsCompareReceiptWithPayout(t *testing.T) {

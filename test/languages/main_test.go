@@ -28,6 +28,7 @@ type script struct {
 	Policy             string   `json:"policy"`
 	RetryTimeout       float64  `json:"retry_timeout"`
 	MaxPendingRequests int      `json:"max_pending_requests"`
+	MaxConcurrentCalls int      `json:"max_concurrent_calls,omitempty"`
 	Calls              []call   `json:"calls"`
 
 	Approvals []*client.Approval `json:"approvals,omitempty"`
@@ -39,12 +40,16 @@ type call struct {
 	KeyID     string          `json:"key_id"`
 	Message   string          `json:"message"`
 	Payout    json.RawMessage `json:"payout"`
+	// Delay is the number of seconds that the driver waits before this call.
+	Delay float64 `json:"delay"`
 }
 
 // outcome has a value or a code.
 type outcome struct {
 	Value        json.RawMessage
 	Code, Detail string
+	// Logged has the error's logged request ID, key ID and message.
+	Logged [3]string
 }
 
 const debtorAccount, payeeAccount = "DE02120300000000202051", "DE89370400440532013000"

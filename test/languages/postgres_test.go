@@ -3,6 +3,7 @@ package languages
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,13 +15,14 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/dev/devnet"
+	"github.com/purlane/custody/internal/verify/logclient/logtest"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/cluster"
 	"github.com/purlane/custody/test/suite"
 )
 
-// database is a PostgreSQL server that listens only on a socket in its own directory.
+// database is a PostgreSQL server that listens only on a socket in its own directory. It has the example's table.
 type database struct{ connection string }
 
 func startDatabase(t *testing.T) database {
@@ -51,7 +53,20 @@ func startDatabase(t *testing.T) database {
 	})
 	started := database{"dbname=postgres user=test host=" + directory}
 	cluster.WaitUntil(t, "PostgreSQL is ready", func() error { return exec.Command("pg_isready", "-d", started.connection).Run() })
+	started.runQuery(t, string(assert.RequireValue(os.ReadFile(filepath.Join(cluster.GetRepositoryRoot(t), "examples/postgres/schema.sql")))))
 	return started
+}
+
+func (d database) startWorker(t *testing.T, installed driver, options ...string) (kill func()) {
+	worker := exec.Command("python3", append([]string{"examples/postgres/worker.py", "--database", d.connection}, options...)...)
+	worker.Dir, worker.Env, worker.Stderr = installed.Directory, append(os.Environ(), installed.Environment...), t.Output()
+	assert.RequireNoError(t, worker.Start())
+	kill = sync.OnceFunc(func() {
+		assert.RequireNoError(t, worker.Process.Kill())
+		assert.CheckErrorText(t, worker.Wait(), "killed")
+	})
+	t.Cleanup(kill)
+	return kill
 }
 
 func (d database) runQuery(t *testing.T, query string) string {
@@ -69,21 +84,11 @@ func TestPostgresExamplePaysEachRowOnce(t *testing.T) {
 	installed, table := installPython(t), startDatabase(t)
 	running := cluster.Start(t, devnet.Options{KeyCount: 1})
 	manifest := running.Manifest
-	table.runQuery(t, string(assert.RequireValue(os.ReadFile(filepath.Join(installed.Directory, "examples/postgres/schema.sql")))))
-	table.runQuery(t, fmt.Sprintf(`INSERT INTO payouts (key_id, amount, beneficiary, account, reference) SELECT 'key-0', n / 100.0, 'José', '%s', n FROM generate_series(1, %d) n;
-		INSERT INTO payouts (key_id, amount, beneficiary, account) VALUES ('key-0', 1, 'Typo', 'DE00370400440532013000')`, payeeAccount, rowCount))
+	table.runQuery(t, fmt.Sprintf(`INSERT INTO payouts (request_id, key_id, amount, beneficiary, account, reference) SELECT 'invoice-' || n, 'key-0', n / 100.0, 'José', '%s', n FROM generate_series(1, %d) n;
+		INSERT INTO payouts (request_id, key_id, amount, beneficiary, account) VALUES ('typo', 'key-0', 1, 'Typo', 'DE00370400440532013000')`, payeeAccount, rowCount))
 
 	startWorker := func() (kill func()) {
-		worker := exec.Command("python3", "examples/postgres/worker.py", "--database", table.connection,
-			"--gateway", manifest.Gateway.URL, "--token-file", manifest.Gateway.TokenFile, "--policy", manifest.PolicyFile)
-		worker.Dir, worker.Env, worker.Stderr = installed.Directory, append(os.Environ(), installed.Environment...), t.Output()
-		assert.RequireNoError(t, worker.Start())
-		kill = sync.OnceFunc(func() {
-			assert.RequireNoError(t, worker.Process.Kill())
-			assert.CheckErrorText(t, worker.Wait(), "killed")
-		})
-		t.Cleanup(kill)
-		return kill
+		return table.startWorker(t, installed, "--gateway", manifest.Gateway.URL, "--token-file", manifest.Gateway.TokenFile, "--policy", manifest.PolicyFile)
 	}
 	random := rand.New(rand.NewPCG(1, 2))
 	for round := range killCount {
@@ -104,7 +109,7 @@ func TestPostgresExamplePaysEachRowOnce(t *testing.T) {
 		killFirst()
 		killSecond()
 		// More debts keep the next workers busy on a fast machine.
-		table.runQuery(t, fmt.Sprintf(`INSERT INTO payouts (key_id, amount, beneficiary, account, reference) SELECT 'key-0', n / 100.0, 'José', '%s', n FROM generate_series(%d, %d) n`,
+		table.runQuery(t, fmt.Sprintf(`INSERT INTO payouts (request_id, key_id, amount, beneficiary, account, reference) SELECT 'invoice-' || n, 'key-0', n / 100.0, 'José', '%s', n FROM generate_series(%d, %d) n`,
 			payeeAccount, (round+1)*rowCount+1, (round+2)*rowCount))
 	}
 	startWorker()
@@ -138,6 +143,43 @@ func TestPostgresExamplePaysEachRowOnce(t *testing.T) {
 	if len(isPaid) != (killCount+1)*rowCount {
 		t.Errorf("%d debts are paid, expected %d", len(isPaid), (killCount+1)*rowCount)
 	}
+}
+
+// A generated ID would change if a debt were entered again after a restore.
+func TestPostgresExampleRequiresRequestID(t *testing.T) {
+	suite.RequireFull(t)
+	query := fmt.Sprintf("INSERT INTO payouts (key_id, amount, beneficiary, account) VALUES ('key-0', 1, 'Ann', '%s')", payeeAccount)
+	cluster.Command{Arguments: []string{"psql", "-Xq", "-d", startDatabase(t).connection, "-c", query}}.RequireFailure(t, `null value in column "request_id"`)
+}
+
+func TestPostgresExampleAnswersRowsBehindUnavailableOnes(t *testing.T) {
+	suite.RequirePythonModule(t, "psycopg")
+	installed, table, directory := installPython(t), startDatabase(t), t.TempDir()
+	url := startBatchServer(t, func(response http.ResponseWriter, requests []payoutFields) {
+		var results []string
+		for _, request := range requests {
+			if request["request_id"] == "late-1" {
+				time.Sleep(2 * time.Second) // The worker's transaction ends before this answer.
+			}
+			results = append(results, fmt.Sprintf(`{"error":{"code":%q,"detail":"scripted"}}`, request["reference"]))
+		}
+		fmt.Fprintf(response, `{"results":[%s]}`, strings.Join(results, ","))
+	})
+	// The server answers each row with the code in its reference.
+	const insertion = "INSERT INTO payouts (request_id, key_id, amount, beneficiary, account, reference) SELECT '%s-' || n, 'key-0', 1, 'Ann', '', '%s' FROM generate_series(1, %d) n"
+	table.runQuery(t, fmt.Sprintf(insertion, "a", "unavailable", 600))
+	table.runQuery(t, fmt.Sprintf(insertion, "b", "limit_exceeded", 100))
+	table.runQuery(t, fmt.Sprintf(insertion, "late", "limit_exceeded", 1))
+	tokenPath, policyPath := filepath.Join(directory, "token"), filepath.Join(directory, "policy.txt")
+	assert.RequireNoError(t, os.WriteFile(tokenPath, []byte("token"), 0o600))
+	assert.RequireNoError(t, os.WriteFile(policyPath, logtest.NewCluster(t).PolicyText, 0o600))
+	table.startWorker(t, installed, "--gateway", url, "--token-file", tokenPath, "--policy", policyPath)
+	cluster.WaitUntil(t, "exactly the refused rows have a refusal", func() error {
+		if count := table.countRows(t, "(refusal IS NOT NULL) <> (reference = 'limit_exceeded')"); count > 0 {
+			return fmt.Errorf("%d rows differ", count)
+		}
+		return nil
+	})
 }
 
 // lockTable returns once a session holds the table's lock in mode.

@@ -16,7 +16,7 @@ import (
 )
 
 // scriptedGateway gives its answers in order, and then repeats the last. An answer is a
-// status, a space and an error code, or else the body of a response with status 200.
+// status, an error code and an optional Retry-After, or else the body of a response with status 200.
 type scriptedGateway struct {
 	url       string
 	mutex     sync.Mutex
@@ -25,16 +25,20 @@ type scriptedGateway struct {
 
 func startScriptedGateway(t *testing.T, answers ...string) *scriptedGateway {
 	gateway := new(scriptedGateway)
-	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/elsewhere" {
+			t.Error("the client has followed a redirect")
+		}
 		gateway.mutex.Lock()
 		defer gateway.mutex.Unlock()
 		answer := answers[min(len(gateway.callTimes), len(answers)-1)]
 		gateway.callTimes = append(gateway.callTimes, time.Now())
 		var status int
 		var code string
-		if _, err := fmt.Sscan(answer, &status, &code); err == nil {
+		retryAfter := "2"
+		if fieldCount, _ := fmt.Sscan(answer, &status, &code, &retryAfter); fieldCount >= 2 {
 			response.Header().Set("Content-Type", "application/problem+json")
-			response.Header().Set("Retry-After", "2")
+			response.Header().Set("Retry-After", retryAfter)
 			response.Header().Set("Location", "/elsewhere")
 			response.WriteHeader(status)
 			answer = fmt.Sprintf(`{"code":%q,"detail":"scripted"}`, code)
@@ -76,14 +80,18 @@ func TestClientsRetry(t *testing.T) {
 			answers  []string
 			expected string
 		}{
-			"retryable errors":              {[]string{"408 request_timeout", formatRefusal("unavailable"), valid}, `"signature"`},
-			"refusal after overload":        {[]string{"429 overloaded", formatRefusal("limit_exceeded")}, "limit_exceeded: scripted"},
-			"refusal after unknown outcome": {[]string{"503 unavailable", formatRefusal("limit_exceeded")}, "unavailable: an earlier attempt may be logged"},
-			"refusal after wrong count":     {[]string{`{"results":[]}`, "403 forbidden"}, "unavailable: an earlier attempt may be logged"},
-			"proof after unknown outcome":   {[]string{"null", formatRefusal("cancelled")}, "cancelled: scripted"},
-			"redirect is not followed":      {[]string{"307 moved"}, "moved: scripted"},
-			"forged receipt":                {[]string{formatReceipt(forged.AppendJSON(nil))}, "unavailable: the gateway's answer is invalid"},
-			"receipt of another request":    {[]string{formatReceipt(view.CreateReceipt(index + 1).AppendJSON(nil))}, "that of another request"},
+			"retryable errors":                {[]string{"408 request_timeout", formatRefusal("unavailable"), valid}, `"signature"`},
+			"refusal after overload":          {[]string{"429 overloaded", formatRefusal("limit_exceeded")}, "limit_exceeded: scripted"},
+			"refusal after unknown outcome":   {[]string{"503 unavailable", formatRefusal("limit_exceeded")}, "unavailable: an earlier attempt may be logged"},
+			"refusal after wrong count":       {[]string{`{"results":[]}`, "403 forbidden"}, "unavailable: an earlier attempt may be logged"},
+			"proof after unknown outcome":     {[]string{"null", formatRefusal("cancelled")}, "cancelled: scripted"},
+			"redirect is not followed":        {[]string{"307 moved", "410 cancelled"}, "cancelled: scripted"},
+			"proxy's own code":                {[]string{"504 gateway_timeout", "403 forbidden"}, "unavailable: an earlier attempt may be logged"},
+			"code with another status":        {[]string{"502 overloaded", "403 forbidden"}, "unavailable: an earlier attempt may be logged"},
+			"unknown code of a refusal":       {[]string{"400 bad_request", "403 forbidden"}, "unavailable: an earlier attempt may be logged"},
+			"refusal after overloaded result": {[]string{formatRefusal("overloaded"), formatRefusal("limit_exceeded")}, "limit_exceeded: scripted"},
+			"forged receipt":                  {[]string{formatReceipt(forged.AppendJSON(nil))}, "unavailable: the gateway's answer is invalid"},
+			"receipt of another request":      {[]string{formatReceipt(view.CreateReceipt(index + 1).AppendJSON(nil))}, "that of another request"},
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()

@@ -1,7 +1,9 @@
 """Merges requests into batches, and repeats each one until it has a definitive answer."""
 
+import copy
 import heapq
 import itertools
+import math
 import os
 import random
 import sys
@@ -14,16 +16,29 @@ from typing import Any, Generic, TypeVar
 from weakref import WeakSet
 
 from .errors import CustodyError
+from .forking import fork_guard
 
 MIN_BACKOFF, MAX_BACKOFF = 1.0, 4.0
-# In characters, and far below the gateway's 64 MiB.
+# In bytes, and far below the gateway's 64 MiB.
 MAX_BATCH_LENGTH = 4 << 20
+# A larger body is halved after an unknown outcome, since a proxy's early 413 can be lost with the connection.
+MAX_REPEATED_LENGTH = 512 << 10
 
 Result = TypeVar("Result")
 
 
+@dataclass
+class Gateways:
+    """Is shared by the batchers of a client, without a lock, since any preferred_index is valid."""
+
+    count: int
+    # The gateway of first attempts.
+    preferred_index: int = 0
+
+
 @dataclass(frozen=True)
 class BatcherOptions:
+    gateways: Gateways
     max_batch_size: int
     max_concurrent_calls: int
     max_pending_requests: int
@@ -32,24 +47,36 @@ class BatcherOptions:
 
 @dataclass
 class PendingRequest(Generic[Result]):
-    text: str
+    text: bytes
     # Raises an exception unless the answer is valid, and is that of this request.
     check_answer: Callable[[Result], object]
+    future: Future[Result]
+    # The earliest and the latest start of the next attempt.
+    due_time: float
     deadline: float
+    max_batch_size: int
+    # The gateway of the next attempt, or None for a first attempt.
+    gateway_index: int | None = None
+    # The earliest time of another attempt, for each gateway that has failed this request.
+    retry_times: dict[int, float] = field(default_factory=dict)
     backoff: float = MIN_BACKOFF
     # Is true after an attempt whose outcome is unknown.
     may_be_logged: bool = False
-    future: Future[Result] = field(default_factory=Future)
+
+
+# A heap by the due time, and then by arrival.
+RequestQueue = list[tuple[float, int, PendingRequest[Result]]]
 
 
 class Batcher(Generic[Result]):
     """No request waits for others to arrive: a batch has those that were queued while all calls were in progress.
 
-    send_batch makes one attempt, and returns a result for each request in order. can_log is false if the requests
-    only read. A thread runs only while a request is pending, so there is nothing to close.
+    A retry never shares a batch with a first attempt, and retries take at most half of the calls, so slow requests delay no new one.
+    send_batch makes one attempt at the gateway with the given index, and returns a result for each request in order.
+    can_log is false if the requests only read. A thread runs only while a request is pending, so there is nothing to close.
     """
 
-    def __init__(self, options: BatcherOptions, can_log: bool, send_batch: Callable[[list[str]], Sequence[Result | CustodyError]]) -> None:
+    def __init__(self, options: BatcherOptions, can_log: bool, send_batch: Callable[[int, list[bytes]], Sequence[Result | CustodyError]]) -> None:
         self._options = options
         self._can_log = can_log
         self._send_batch = send_batch
@@ -57,57 +84,81 @@ class Batcher(Generic[Result]):
         _batchers.add(self)
 
     def reset_state(self) -> None:
-        # The condition guards the fields below. The queue is a heap by the time of the next attempt, and then by arrival.
+        # The condition guards the fields below. _queues has a queue for each value of PendingRequest.gateway_index.
         self._condition = threading.Condition()
-        self._queue: list[tuple[float, int, PendingRequest[Result]]] = []
+        self._queues: dict[int | None, RequestQueue[Result]] = {index: [] for index in (None, *range(self._options.gateways.count))}
         self._arrivals = itertools.count()
         self._pending_count = 0
         self._worker_count = 0
         self._idle_worker_count = 0
+        self._retrying_worker_count = 0
 
-    def submit_request(self, text: str, check_answer: Callable[[Result], object]) -> Future[Result]:
+    def submit_request(self, encode_request: Callable[[], str], check_answer: Callable[[Result], object]) -> Future[Result]:
+        future: Future[Result] = Future()
+        future.set_running_or_notify_cancel()  # Cancelling a future would not withdraw its request.
+        try:
+            text = encode_request().encode()
+        except (TypeError, ValueError, RecursionError) as error:
+            future.set_exception(CustodyError("invalid_request", f"the request cannot be encoded, so it was not sent: {error}"))
+            return future
         now = time.monotonic()
-        request = PendingRequest(text, check_answer, now + self._options.retry_timeout)
-        request.future.set_running_or_notify_cancel()  # Cancelling a future would not withdraw its request.
         with self._condition:
             if self._pending_count >= self._options.max_pending_requests:
-                request.future.set_exception(CustodyError("overloaded", f"this client has {self._pending_count} requests in progress, so this one was not sent"))
+                future.set_exception(CustodyError("overloaded", f"this client has {self._pending_count} requests in progress, so this one was not sent"))
+            elif not self._wake_worker():
+                future.set_exception(CustodyError("overloaded", "this process cannot start a thread, so the request was not sent"))
             else:
                 self._pending_count += 1
-                self._enqueue_request(request, now)
-        return request.future
+                self._enqueue_request(PendingRequest(text, check_answer, future, now, now + self._options.retry_timeout, self._options.max_batch_size))
+        return future
 
-    def _enqueue_request(self, request: PendingRequest[Result], due_time: float) -> None:
+    def _enqueue_request(self, request: PendingRequest[Result]) -> None:
+        """Wakes no worker. A worker that calls it does so once it takes its next batch."""
         with self._condition:
-            heapq.heappush(self._queue, (due_time, next(self._arrivals), request))
-            self._wake_worker()
+            heapq.heappush(self._queues[request.gateway_index], (request.due_time, next(self._arrivals), request))
 
-    def _wake_worker(self) -> None:
+    def _wake_worker(self) -> bool:
+        """Returns true if a worker exists. Under a limit on threads, the existing workers do all the work."""
         if self._idle_worker_count > 0:
             self._condition.notify()
         elif self._worker_count < self._options.max_concurrent_calls:
-            threading.Thread(target=self._run_worker, name="custody-client", daemon=True).start()
+            try:
+                threading.Thread(target=self._run_worker, name="custody-client", daemon=True).start()
+            except RuntimeError:
+                return self._worker_count > 0
             self._worker_count += 1
+        return True
 
     def _run_worker(self) -> None:
         while batch := self._take_batch():
+            is_retry = batch[0].gateway_index is not None
             self._attempt_batch(batch)
+            with self._condition:
+                self._retrying_worker_count -= is_retry
+        fork_guard.announce_exit()
+
+    def _select_queue(self) -> RequestQueue[Result]:
+        """Returns the queue whose request is due first, among those that may use another call. It is empty if there is none."""
+        can_retry = 2 * self._retrying_worker_count < self._options.max_concurrent_calls
+        return min((queue for index, queue in self._queues.items() if queue and (index is None or can_retry)), key=lambda queue: queue[0], default=[])
 
     def _take_batch(self) -> list[PendingRequest[Result]]:
         """Waits for a request that is due. An empty batch ends the worker."""
         batch: list[PendingRequest[Result]] = []
         with self._condition:
-            while self._queue and (delay := self._queue[0][0] - time.monotonic()) > 0:
+            while (queue := self._select_queue()) and (delay := queue[0][0] - time.monotonic()) > 0:
                 self._idle_worker_count += 1
                 self._condition.wait(delay)
                 self._idle_worker_count -= 1
-            now, length = time.monotonic(), 0
-            while self._queue and self._queue[0][0] <= now and len(batch) < self._options.max_batch_size and length <= MAX_BATCH_LENGTH:
-                batch.append(heapq.heappop(self._queue)[2])
-                length += len(batch[-1].text)
-            if not batch:
+            if not queue:
                 self._worker_count -= 1
-            elif self._queue:
+                return batch
+            now, length, max_size = time.monotonic(), 0, self._options.max_batch_size
+            while queue and queue[0][0] <= now and len(batch) < (max_size := min(max_size, queue[0][2].max_batch_size)) and length <= MAX_BATCH_LENGTH:
+                batch.append(heapq.heappop(queue)[2])
+                length += len(batch[-1].text)
+            self._retrying_worker_count += batch[0].gateway_index is not None
+            if self._select_queue():
                 self._wake_worker()
         return batch
 
@@ -118,41 +169,59 @@ class Batcher(Generic[Result]):
                 self._reject_request(request, CustodyError("overloaded", "the retry timeout ended while the request was queued in this client"))
             else:
                 batch.append(request)
+        if not batch:
+            return
+        gateways = self._options.gateways
+        gateway_index = gateways.preferred_index if batch[0].gateway_index is None else batch[0].gateway_index
         try:
-            results = self._send_batch([request.text for request in batch]) if batch else []
+            results = self._send_batch(gateway_index, [request.text for request in batch])
         except Exception as cause:  # noqa: BLE001 - Each future must get an outcome.
             error = cause if isinstance(cause, CustodyError) else CustodyError("unavailable", repr(cause))
             # One request may make the whole body too large or invalid, and must not fail the others.
-            if len(batch) > 1 and error.code in ("too_large", "invalid_request"):
-                self._attempt_batch(batch[: len(batch) // 2])
-                self._attempt_batch(batch[len(batch) // 2 :])
+            is_body_refused = len(batch) > 1 and error.code in ("too_large", "invalid_request")
+            if is_body_refused or (error.code == "unavailable" and sum(len(request.text) for request in batch) > MAX_REPEATED_LENGTH):
+                for request in batch:
+                    request.max_batch_size = (len(batch) + 1) // 2
+            if is_body_refused:
+                for request in batch:
+                    self._enqueue_request(request)
                 return
+            if error.is_retryable and gateways.preferred_index == gateway_index:
+                gateways.preferred_index = (gateway_index + 1) % gateways.count
             results = [error] * len(batch)
+        self._settle_batch(batch, gateway_index, results)
+
+    def _settle_batch(self, batch: list[PendingRequest[Result]], gateway_index: int, results: Sequence[Result | CustodyError]) -> None:
         # One random factor keeps the retries of a batch together.
         now, jitter = time.monotonic(), random.random()
         for request, result in zip(batch, results, strict=True):
             if isinstance(result, CustodyError):
-                self._retry_request(request, result, now + max(result.retry_after, jitter * request.backoff))
-            else:
-                self._resolve_request(request, result)
+                self._retry_request(request, result, gateway_index, now + max(result.retry_after, jitter * request.backoff))
+                continue
+            try:
+                request.check_answer(result)
+            except Exception as cause:  # noqa: BLE001 - The answer may have any shape.
+                self._retry_request(request, CustodyError("unavailable", f"the gateway's answer is invalid: {cause!r}"), gateway_index, math.inf)
+                continue
+            # One failed result does not move the first attempts, since the request may be the cause. Its success elsewhere does.
+            if request.gateway_index is not None:
+                self._options.gateways.preferred_index = gateway_index
+            with self._condition:
+                self._pending_count -= 1
+            request.future.set_result(result)
 
-    def _retry_request(self, request: PendingRequest[Result], error: CustodyError, due_time: float) -> None:
+    def _retry_request(self, request: PendingRequest[Result], error: CustodyError, failed_index: int, retry_time: float) -> None:
+        """retry_time binds only the gateway that has failed. The request goes to the gateway that it may try first."""
         request.may_be_logged |= self._can_log and error.code == "unavailable"
-        if not error.is_retryable or due_time > request.deadline:
+        request.retry_times[failed_index] = retry_time
+        count = self._options.gateways.count
+        request.gateway_index = min(((failed_index + offset) % count for offset in range(count)), key=lambda index: request.retry_times.get(index, -math.inf))
+        request.due_time = max(time.monotonic(), request.retry_times.get(request.gateway_index, -math.inf))
+        if not error.is_retryable or request.due_time >= request.deadline:
             self._reject_request(request, error)
             return
         request.backoff = min(2 * request.backoff, MAX_BACKOFF)
-        self._enqueue_request(request, due_time)
-
-    def _resolve_request(self, request: PendingRequest[Result], result: Result) -> None:
-        try:
-            request.check_answer(result)
-        except Exception as cause:  # noqa: BLE001 - The answer may have any shape.
-            self._reject_request(request, CustodyError("unavailable", f"the gateway's answer is invalid: {cause!r}"))
-            return
-        with self._condition:
-            self._pending_count -= 1
-        request.future.set_result(result)
+        self._enqueue_request(request)
 
     def _reject_request(self, request: PendingRequest[Result], error: CustodyError) -> None:
         # An earlier attempt can still be logged after a refusal, unless that refusal proves that the ID is taken.
@@ -161,7 +230,7 @@ class Batcher(Generic[Result]):
         with self._condition:
             self._pending_count -= 1
         # Each future has its own exception, since raising one adds to its traceback.
-        request.future.set_exception(CustodyError(error.code, error.detail, error.retry_after))
+        request.future.set_exception(copy.copy(error))
 
 
 _batchers: WeakSet[Batcher[Any]] = WeakSet()

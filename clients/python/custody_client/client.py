@@ -8,7 +8,7 @@ from dataclasses import replace
 from typing import cast
 from urllib.parse import quote
 
-from .batcher import Batcher, BatcherOptions, Result
+from .batcher import Batcher, BatcherOptions, Gateways, Result
 from .comparison import compare_payout
 from .encoding import decode_base64, encode_base64
 from .errors import CustodyError, check_condition
@@ -18,6 +18,9 @@ from .transport import Transport, parse_problem
 from .verifier import Verified, Verifier
 
 MAX_BATCH_SIZE = 1000
+
+# A lone surrogate stays in the text, where it fails only its own request. Its escape, or a NaN, would make the whole body invalid.
+_encode_json = json.JSONEncoder(allow_nan=False, ensure_ascii=False).encode
 
 
 class CustodyClient:
@@ -47,16 +50,17 @@ class CustodyClient:
         max_concurrent_single_calls: int = 128,
         max_pending_requests: int = 100_000,
     ) -> None:
-        options = BatcherOptions(MAX_BATCH_SIZE, max_concurrent_calls, max_pending_requests, retry_timeout)
+        urls = [url] if isinstance(url, str) else url
+        options = BatcherOptions(Gateways(len(urls)), MAX_BATCH_SIZE, max_concurrent_calls, max_pending_requests, retry_timeout)
         single = replace(options, max_batch_size=1, max_concurrent_calls=max_concurrent_single_calls)
         if not (retry_timeout > 0 and max_concurrent_calls > 0 and max_concurrent_single_calls > 0 and max_pending_requests > 0):
             raise ValueError(f"expected positive limits, got {options} and max_concurrent_single_calls={max_concurrent_single_calls}")
-        transport = Transport([url] if isinstance(url, str) else url, token, tls_context)
+        transport = Transport(urls, token, tls_context)
         approvals_member = f',"approvals":{json.dumps(list(approvals))}' if approvals else ""
 
         def create_batcher(path: str, list_name: str, result_name: str, other_members: str = "") -> Batcher[Result]:
-            def send_batch(requests: list[str]) -> list[Result | CustodyError]:
-                response = transport.send_call(path, f'{{"{list_name}":[{",".join(requests)}]{other_members}}}')
+            def send_batch(gateway_index: int, requests: list[bytes]) -> list[Result | CustodyError]:
+                response = transport.send_call(gateway_index, path, b'{"%b":[%b]%b}' % (list_name.encode(), b",".join(requests), other_members.encode()))
                 results = cast(dict[str, list[dict[str, Result]]], response)["results"]
                 if len(results) != len(requests):
                     raise CustodyError("unavailable", f"the response has {len(results)} results, expected {len(requests)}")
@@ -68,8 +72,8 @@ class CustodyClient:
         self._payouts: Batcher[Receipt] = create_batcher("/v1/payouts", "payouts", "receipt", approvals_member)
         self._messages: Batcher[Receipt] = create_batcher("/v1/sign-batch", "requests", "receipt", approvals_member)
         self._keys: Batcher[Key] = create_batcher("/v1/keys", "key_ids", "key")
-        self._lookups = Batcher[Receipt](single, False, lambda paths: [cast(Receipt, transport.send_call(f"/v1/receipts/{paths[0]}"))])
-        self._cancellations = Batcher[CancelResult](single, True, lambda bodies: [cast(CancelResult, transport.send_call("/v1/cancel", bodies[0]))])
+        self._lookups = Batcher[Receipt](single, False, lambda index, paths: [cast(Receipt, transport.send_call(index, paths[0].decode()))])
+        self._cancellations = Batcher[CancelResult](single, True, lambda index, bodies: [cast(CancelResult, transport.send_call(index, "/v1/cancel", bodies[0]))])
 
     def sign_payout(self, payout: Payout) -> Future[Receipt]:
         """Signs a private payout. The same fields give a receipt for the same log entry, so repeating the call pays nothing twice."""
@@ -83,16 +87,17 @@ class CustodyClient:
                 record = open_instruction(message, decode_base64(receipt["instruction"]), decode_base64(receipt["instruction_salt"]))
             compare_payout(requested, record)
 
-        return self._payouts.submit_request(json.dumps(requested), check_receipt)
+        return self._payouts.submit_request(lambda: _encode_json(requested), check_receipt)
 
     def sign_message(self, request_id: str, key_id: str, message: bytes) -> Future[Receipt]:
         """Signs bytes, which every party can read."""
         request = {"request_id": request_id, "key_id": key_id, "message": encode_base64(message)}
-        return self._messages.submit_request(json.dumps(request), lambda receipt: self._check_answer(receipt, request, "signature"))
+        return self._messages.submit_request(lambda: _encode_json(request), lambda receipt: self._check_answer(receipt, request, "signature"))
 
     def get_receipt(self, request_id: str) -> Future[Receipt]:
         """Returns the receipt of a logged request, without its instruction. "not_found" does not mean that it never will be logged."""
-        return self._lookups.submit_request(quote(request_id, safe=""), lambda receipt: self._check_answer(receipt, {"request_id": request_id}, "signature"))
+        expected = {"request_id": request_id}
+        return self._lookups.submit_request(lambda: "/v1/receipts/" + quote(request_id, safe=""), lambda receipt: self._check_answer(receipt, expected, "signature"))
 
     def cancel_request(self, request_id: str, key_id: str) -> Future[CancelResult]:
         """Makes sure that an ID is never signed, unless it is logged already. Only a cancellation permits a new ID for the same debt."""
@@ -104,7 +109,7 @@ class CustodyClient:
             else:
                 self._check_answer(result["cancellation"], {"request_id": request_id, "signature": None}, "entry")
 
-        return self._cancellations.submit_request(json.dumps({"request_id": request_id, "key_id": key_id}), check_result)
+        return self._cancellations.submit_request(lambda: _encode_json({"request_id": request_id, "key_id": key_id}), check_result)
 
     def create_key(self, key_id: str) -> Future[Key]:
         """Creates a key in one of the submitter's namespaces, or returns it if it exists."""
@@ -114,7 +119,7 @@ class CustodyClient:
             if self._verifier:
                 self._verifier.verify_key(key)
 
-        return self._keys.submit_request(json.dumps(key_id), check_key)
+        return self._keys.submit_request(lambda: _encode_json(key_id), check_key)
 
     def _check_answer(self, answer: Mapping[str, object], expected: Mapping[str, object], required_name: str) -> Verified | None:
         check_condition(required_name in answer and all(answer.get(name) == value for name, value in expected.items()), "it is that of another request")

@@ -35,10 +35,11 @@ def _build_lenient_pattern(text: str) -> str:
     return pattern
 
 
-# Matches if a JSON parser, however lenient, could find a payout's type in the visible ASCII of a message.
-PAYOUT_TYPE_SYNTAX = re.compile(
-    _build_lenient_pattern("type") + r"""(?:[:=>]*["']["':=>]*|["':=>]*(?=[/#]|\\[^"]).*)""" + _build_lenient_pattern("custody/payout/"), re.IGNORECASE
-)
+TYPE_NAME_PATTERN = _build_lenient_pattern("type")
+TYPE_PREFIX_SYNTAX = re.compile(_build_lenient_pattern("custody/payout/"), re.IGNORECASE)
+QUOTED_TYPE_SYNTAX = re.compile(TYPE_NAME_PATTERN + """[:=>]*["']["':=>]*""" + TYPE_PREFIX_SYNTAX.pattern, re.IGNORECASE)
+# A comment or an escape follows the name, so the value may be anywhere after it.
+INTERRUPTED_TYPE_SYNTAX = re.compile(TYPE_NAME_PATTERN + r"""["':=>]*(?=[/#]|\\[^"])""", re.IGNORECASE)
 INVISIBLE_BYTES = bytes(byte for byte in range(256) if not ord("!") <= byte <= ord("~"))
 FORBIDDEN_CHARACTER_SYNTAX = re.compile("[\x00-\x08\x0b-\x1f\x7f-\x9f\ufffd\ud800-\udfff]")
 AMOUNT_SYNTAX = re.compile(r"(0|[1-9][0-9]*)(?:\.([0-9]+))?")
@@ -82,9 +83,18 @@ def _check_date(text: str) -> None:
         raise VerificationError("payout has an invalid pay_by date") from None
 
 
+def _has_payout_type(message: bytes) -> bool:
+    """Is true if a JSON parser, however lenient, could find a payout's type in the visible ASCII of message. It takes linear time."""
+    text = message.translate(None, INVISIBLE_BYTES).decode()
+    if QUOTED_TYPE_SYNTAX.search(text):
+        return True
+    name = INTERRUPTED_TYPE_SYNTAX.search(text)
+    return name is not None and TYPE_PREFIX_SYNTAX.search(text, name.end()) is not None
+
+
 def parse_payout(message: bytes) -> dict[str, str] | None:
     """Returns the members of a canonical payout message, or None for an opaque message."""
-    if not PAYOUT_TYPE_SYNTAX.search(message.translate(None, INVISIBLE_BYTES).decode()):
+    if not _has_payout_type(message):
         return None
     if message.endswith(b'"type":"custody/payout/v4"}'):
         payout = _parse_members(message, "payout message", PRIVATE_MEMBERS, OPTIONAL_PRIVATE_MEMBERS)

@@ -2,6 +2,7 @@
 
 import functools
 import re
+from contextlib import suppress
 from dataclasses import dataclass
 from hashlib import sha256
 
@@ -10,6 +11,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from .encoding import WHITE_SPACE, decode_base64, match_syntax
 from .errors import VerificationError, check_condition
+from .forking import fork_guard
 
 MAX_NOTE_SIZE = 128 << 10
 MAX_NOTE_SIGNATURES = 64
@@ -24,10 +26,10 @@ PROOF_SYNTAX = re.compile(f"c2sp\\.org/tlog-proof@v1\n(?:extra ([!-~]*)\n)?index
 
 
 def verify_signature(public_key: bytes, message: bytes, signature: bytes, subject: str) -> None:
-    try:
+    with fork_guard, suppress(InvalidSignature):
         Ed25519PublicKey.from_public_bytes(public_key).verify(signature, message)
-    except InvalidSignature:
-        raise VerificationError(f"{subject} is invalid") from None
+        return
+    raise VerificationError(f"{subject} is invalid")
 
 
 @dataclass(frozen=True)

@@ -1,28 +1,36 @@
 """Single attempts of HTTP calls."""
 
-import codecs
 import http.client
 import json
 import re
 import ssl
 from collections.abc import Sequence
-from contextlib import closing, suppress
+from contextlib import suppress
 from urllib.parse import SplitResult, urlsplit
 
+from .connection import MAX_RESPONSE_SIZE, Connection
 from .errors import CustodyError
 
-# The gateway answers within 10 s of the end of a body.
-SOCKET_TIMEOUT = 15
-
-# The first connection would import this codec in a worker thread. A child that is forked meanwhile would never find it.
-codecs.lookup("idna")
+# The errors with which the gateway states that it has refused a call. Any other status or code leaves the outcome unknown.
+REFUSALS_BY_STATUS = {
+    400: ("invalid_request",),
+    401: ("unauthenticated",),
+    403: ("forbidden", "limit_exceeded", "approval_required"),
+    404: ("unknown_key", "not_found", "unknown_route"),
+    405: ("method_not_allowed",),
+    408: ("request_timeout",),
+    409: ("request_id_conflict", "archived"),
+    410: ("cancelled",),
+    429: ("overloaded",),
+}
 
 
 def parse_problem(problem: object, description: str, retry_after: float = 0) -> CustodyError:
-    """Returns "unavailable" for an answer that is not the gateway's, since a proxy may have forwarded the call."""
+    """Returns "unavailable" with description if problem is malformed."""
     match problem:
-        case {"code": str(code), "detail": str(detail)}:
-            return CustodyError(code, detail, retry_after)
+        case {"code": str(code), "detail": str(detail), **members}:
+            logged = {name: value for name in ("logged_request_id", "logged_key_id", "logged_message") if isinstance(value := members.get(name), str)}
+            return CustodyError(code, detail, retry_after, **logged)
     return CustodyError("unavailable", description, retry_after)
 
 
@@ -34,8 +42,27 @@ def _parse_gateway_url(text: str) -> SplitResult:
     return url
 
 
+def _read_result(response: http.client.HTTPResponse, gateway: str) -> object:
+    if response.status == 413:
+        content = b""
+        with suppress(OSError, http.client.HTTPException):  # A proxy may reset the connection after the headers.
+            content = response.read(200)
+        raise CustodyError("too_large", content.decode(errors="replace"))
+    content = response.read(MAX_RESPONSE_SIZE)
+    if response.status == 200:
+        return json.loads(content)
+    problem = json.loads(content) if response.headers.get_content_type() == "application/problem+json" else None
+    retry_after = response.getheader("Retry-After", "")
+    description = f"{gateway} answered with the status {response.status}"
+    error = parse_problem(problem, description, int(retry_after) if re.fullmatch("[0-9]{1,6}", retry_after) else 0)
+    if error.code == "unavailable" or error.code in REFUSALS_BY_STATUS.get(response.status, ()):
+        raise error
+    # A proxy may have forwarded the call before it gave its own error.
+    raise CustodyError("unavailable", f"{description} and {error}", error.retry_after)
+
+
 class Transport:
-    """Moves on to the next gateway after an attempt that may be repeated. It is safe for concurrent use.
+    """Makes single attempts. It is safe for concurrent use.
 
     Each call has its own connection. A reused one may have been closed, which would make the outcome unknown.
     """
@@ -48,35 +75,24 @@ class Transport:
         self._urls = [_parse_gateway_url(url) for url in urls]
         self._headers = {"Authorization": f"Bearer {token.strip()}", "Content-Type": "application/json"}
         self._tls_context = tls_context or ssl.create_default_context()
-        self._url_index = 0
 
-    def send_call(self, path: str, body: str | None = None) -> object:
+    def send_call(self, gateway_index: int, path: str, body: bytes | None = None) -> object:
         """Sends a POST if there is a body, and otherwise a GET. It raises only a CustodyError."""
-        url_index = self._url_index
+        url = self._urls[gateway_index]
         try:
-            return self._fetch_result(self._urls[url_index], path, body)
-        except (CustodyError, OSError, ValueError, http.client.HTTPException) as cause:
-            error = cause if isinstance(cause, CustodyError) else CustodyError("unavailable", f"{self._urls[url_index].netloc}: {cause!r}")
-        if error.is_retryable:
-            self._url_index = (url_index + 1) % len(self._urls)
-        raise error
+            return self._fetch_result(url, path, body)
+        except (OSError, ValueError, RecursionError, http.client.HTTPException) as cause:
+            raise CustodyError("unavailable", f"{url.netloc}: {cause!r}") from None
 
-    def _open_connection(self, url: SplitResult) -> http.client.HTTPConnection:
-        if url.scheme == "https":
-            return http.client.HTTPSConnection(url.netloc, timeout=SOCKET_TIMEOUT, context=self._tls_context)
-        return http.client.HTTPConnection(url.netloc, timeout=SOCKET_TIMEOUT)
-
-    def _fetch_result(self, url: SplitResult, path: str, body: str | None) -> object:
-        with closing(self._open_connection(url)) as connection:
-            # A proxy may answer 413 and close the connection before it has read the body.
-            with suppress(BrokenPipeError, ConnectionResetError):
-                connection.request("GET" if body is None else "POST", url.path.rstrip("/") + path, body, self._headers)
-            response = connection.getresponse()
-            content = response.read()
-        if response.status == 200:
-            return json.loads(content)
-        if response.status == 413:
-            raise CustodyError("too_large", content[:200].decode(errors="replace"))
-        problem = json.loads(content) if response.headers.get_content_type() == "application/problem+json" else None
-        retry_after = response.getheader("Retry-After", "")
-        raise parse_problem(problem, f"{url.netloc} answered with the status {response.status}", int(retry_after) if retry_after.isdecimal() else 0)
+    def _fetch_result(self, url: SplitResult, path: str, body: bytes | None) -> object:
+        host, has_tls = url.hostname or "", url.scheme == "https"
+        default_port = http.client.HTTPS_PORT if has_tls else http.client.HTTP_PORT
+        with Connection(host, url.port or default_port) as connection:
+            if has_tls:
+                connection.start_tls(self._tls_context, host)
+            exchange = http.client.HTTPConnection(host, url.port or default_port)
+            exchange.sock, exchange.default_port = connection, default_port
+            # A proxy may answer 413 and close the connection before it has read the body. After any other failure, the read fails too.
+            with suppress(OSError):
+                exchange.request("GET" if body is None else "POST", url.path.rstrip("/") + path, body, self._headers)
+            return _read_result(exchange.getresponse(), url.netloc)

@@ -1,10 +1,9 @@
 import { encodeBase64, readRecord } from "../../../examples/receipt-verifier.mjs";
 import { Batcher, type BatcherOptions } from "./batcher.js";
 import { comparePayout } from "./comparison.js";
-import { CustodyError } from "./errors.js";
 import { parseProblem, type Problem, Transport } from "./transport.js";
-import type { Approval, Cancellation, CancelResult, Key, Payout, Receipt } from "./types.js";
-import type { Verifier } from "./verifier.js";
+import type { Approval, CancelResult, Key, Payout, Receipt } from "./types.js";
+import type { Verified, Verifier } from "./verifier.js";
 
 export interface ClientOptions {
   /** The gateway, or several gateways of one submitter. */
@@ -27,14 +26,22 @@ export interface ClientOptions {
 
 const maxBatchSize = 1000;
 
-/** Throws `unavailable` if the answer is wrong, because the request may be logged all the same. */
-async function checkAnswer(isOfRequest: boolean, verify: () => Promise<unknown> | undefined): Promise<void> {
-  try {
-    if (!isOfRequest) throw new Error("it is that of another request");
-    await verify();
-  } catch (cause) {
-    throw new CustodyError("unavailable", `the gateway's answer is invalid: ${String(cause)}`);
-  }
+function checkIsOfRequest(isOfRequest: boolean): void {
+  if (!isOfRequest) throw new Error("it is that of another request");
+}
+
+/** Refuses NaN, which would become null and so an absent field, and a lone surrogate, which would make the whole body invalid. */
+function encodeJSON(request: object | string): string {
+  return JSON.stringify(request, (name, value: unknown) => {
+    if (typeof value === "number" && !Number.isFinite(value)) throw new TypeError(`${name} is ${value}, expected a string`);
+    if (typeof value === "string" && /\p{Surrogate}/u.test(value)) throw new TypeError(`${name || "the request"} has a lone surrogate`);
+    return value;
+  });
+}
+
+/** fetch removes the segments "." and ".." from a path, even if they are escaped. The gateway decodes the slash before them. */
+function formatReceiptPath(requestID: string): string {
+  return `/v1/receipts${requestID === "." || requestID === ".." ? "%2F" : "/"}${encodeURIComponent(requestID)}`;
 }
 
 /**
@@ -55,11 +62,11 @@ export class CustodyClient {
     for (const [name, value] of Object.entries({ retryTimeoutMS, maxConcurrentCalls, maxConcurrentSingleCalls, maxPendingRequests })) {
       if (!(value >= 1)) throw new RangeError(`${name} is ${value}, expected at least 1`);
     }
-    const transport = new Transport(typeof url === "string" ? [url] : url, token);
-    const options: BatcherOptions = { maxBatchSize, retryTimeoutMS, maxConcurrentCalls, maxPendingRequests };
+    const urls = typeof url === "string" ? [url] : url, transport = new Transport(urls, token);
+    const options: BatcherOptions = { gateways: { count: urls.length, preferredIndex: 0 }, maxBatchSize, retryTimeoutMS, maxConcurrentCalls, maxPendingRequests };
     const approvalsMember = approvals.length > 0 ? `,"approvals":${JSON.stringify(approvals)}` : "";
-    const createBatcher = <Result>(path: string, listName: string, resultName: string, otherMembers = "") => new Batcher<Result>(options, true, async (requests) => {
-      const { results } = await transport.sendCall<{ results: ({ error?: Problem } & Record<string, Result>)[] }>(path, `{"${listName}":[${requests.join()}]${otherMembers}}`);
+    const createBatcher = <Result>(path: string, listName: string, resultName: string, otherMembers = "") => new Batcher<Result>(options, true, async (gatewayIndex, requests) => {
+      const { results } = await transport.sendCall<{ results: ({ error?: Problem } & Record<string, Result>)[] }>(gatewayIndex, path, `{"${listName}":[${requests.join()}]${otherMembers}}`);
       if (results.length !== requests.length) throw new Error(`the response has ${results.length} results, expected ${requests.length}`);
       return results.map((result) => result[resultName] ?? parseProblem(result.error, "a result is malformed"));
     });
@@ -68,57 +75,51 @@ export class CustodyClient {
     this.messages = createBatcher("/v1/sign-batch", "requests", "receipt", approvalsMember);
     this.keys = createBatcher("/v1/keys", "key_ids", "key");
     const single = { ...options, maxBatchSize: 1, maxConcurrentCalls: maxConcurrentSingleCalls };
-    this.lookups = new Batcher(single, false, async ([path]) => [await transport.sendCall<Receipt>(`/v1/receipts/${path}`)]);
-    this.cancellations = new Batcher(single, true, async ([body]) => [await transport.sendCall<CancelResult>("/v1/cancel", body)]);
+    this.lookups = new Batcher(single, false, async (gatewayIndex, [path = ""]) => [await transport.sendCall<Receipt>(gatewayIndex, path)]);
+    this.cancellations = new Batcher(single, true, async (gatewayIndex, [body]) => [await transport.sendCall<CancelResult>(gatewayIndex, "/v1/cancel", body)]);
   }
 
   /** Signs a private payout. The same fields give a receipt for the same log entry, so repeating the call pays nothing twice. */
-  async signPayout(payout: Payout): Promise<Receipt> {
-    const text = JSON.stringify(payout);
-    const receipt = await this.payouts.submitRequest(text);
-    // The caller may have changed payout meanwhile.
-    const requested = JSON.parse(text) as Record<string, unknown>;
-    await checkAnswer(receipt.request_id === requested.request_id && receipt.key_id === requested.key_id && receipt.instruction !== undefined, async () => {
-      comparePayout(requested, (await this.verifier?.verifyReceipt(receipt))?.payout ?? await readRecord(receipt) as Record<string, string>);
+  signPayout(payout: Payout): Promise<Receipt> {
+    return this.payouts.submitRequest(() => encodeJSON(payout), async (receipt, text) => {
+      // The caller may have changed payout meanwhile.
+      const requested = JSON.parse(text) as Record<string, unknown>;
+      const verified = await this.checkReceipt(receipt, requested.request_id, receipt.key_id === requested.key_id && receipt.instruction !== undefined);
+      comparePayout(requested, verified?.payout ?? await readRecord(receipt) as Record<string, string>);
     });
-    return receipt;
   }
 
   /** Signs bytes, which every party can read. */
   async signMessage(requestID: string, keyID: string, message: Uint8Array): Promise<Receipt> {
     const encoded = encodeBase64(message);
-    const receipt = await this.messages.submitRequest(JSON.stringify({ request_id: requestID, key_id: keyID, message: encoded }));
-    await this.checkReceipt(receipt, requestID, receipt.key_id === keyID && receipt.message === encoded);
-    return receipt;
+    return this.messages.submitRequest(() => encodeJSON({ request_id: requestID, key_id: keyID, message: encoded }),
+      (receipt) => this.checkReceipt(receipt, requestID, receipt.key_id === keyID && receipt.message === encoded));
   }
 
   /** Returns the receipt of a logged request, without its instruction. `not_found` does not mean that it never will be logged. */
-  async getReceipt(requestID: string): Promise<Receipt> {
-    const receipt = await this.lookups.submitRequest(encodeURIComponent(requestID));
-    await this.checkReceipt(receipt, requestID, true);
-    return receipt;
+  getReceipt(requestID: string): Promise<Receipt> {
+    return this.lookups.submitRequest(() => formatReceiptPath(requestID), (receipt) => this.checkReceipt(receipt, requestID, true));
   }
 
   /** Makes sure that an ID is never signed, unless it is logged already. Only a cancellation permits a new ID for the same debt. */
-  async cancelRequest(requestID: string, keyID: string): Promise<CancelResult> {
-    const result = await this.cancellations.submitRequest(JSON.stringify({ request_id: requestID, key_id: keyID }));
-    if (result.receipt) await this.checkReceipt(result.receipt, requestID, !result.cancellation);
-    else await this.checkCancellation(result.cancellation, requestID);
-    return result;
+  cancelRequest(requestID: string, keyID: string): Promise<CancelResult> {
+    return this.cancellations.submitRequest(() => encodeJSON({ request_id: requestID, key_id: keyID }), async ({ receipt, cancellation }) => {
+      if (receipt) return this.checkReceipt(receipt, requestID, !cancellation);
+      checkIsOfRequest(cancellation?.request_id === requestID && !Object.hasOwn(cancellation, "signature"));
+      return this.verifier?.verifyReceipt(cancellation);
+    });
   }
 
   /** Creates a key in one of the submitter's namespaces, or returns it if it exists. */
-  async createKey(keyID: string): Promise<Key> {
-    const key = await this.keys.submitRequest(JSON.stringify(keyID));
-    await checkAnswer(key.key_id === keyID, () => this.verifier?.verifyKey(key));
-    return key;
+  createKey(keyID: string): Promise<Key> {
+    return this.keys.submitRequest(() => encodeJSON(keyID), async (key) => {
+      checkIsOfRequest(key.key_id === keyID);
+      await this.verifier?.verifyKey(key);
+    });
   }
 
-  private checkReceipt(receipt: Receipt, requestID: string, hasExpectedContent: boolean): Promise<void> {
-    return checkAnswer(hasExpectedContent && receipt.request_id === requestID && receipt.signature !== undefined, () => this.verifier?.verifyReceipt(receipt));
-  }
-
-  private checkCancellation(cancellation: Cancellation | undefined, requestID: string): Promise<void> {
-    return checkAnswer(cancellation?.request_id === requestID && !Object.hasOwn(cancellation, "signature"), () => cancellation && this.verifier?.verifyReceipt(cancellation));
+  private async checkReceipt(receipt: Receipt, requestID: unknown, hasExpectedContent: boolean): Promise<Verified | undefined> {
+    checkIsOfRequest(hasExpectedContent && receipt.request_id === requestID && receipt.signature !== undefined);
+    return this.verifier?.verifyReceipt(receipt);
   }
 }

@@ -1,18 +1,34 @@
 import { CustodyError } from "./errors.js";
 
-/** The gateway answers within 10 s of the end of a body. */
-const callTimeoutMS = 15_000;
+/** The gateway answers within 10 s of the end of a body. The timeout restarts after every progressSize bytes of the response. */
+const progressTimeoutMS = 15_000, progressSize = 64 << 10;
+/** fetch does not report the progress of an upload, which gets a second for every progressSize characters, up to this limit. */
+const maxUploadMS = 10_000;
+/** No batch of this client has a larger response. */
+const maxResponseSize = 64 << 20;
+
+/** The errors with which the gateway states that it has refused a call. Any other status or code leaves the outcome unknown. */
+const refusalsByStatus: Record<number, string[]> = {
+  400: ["invalid_request"],
+  401: ["unauthenticated"],
+  403: ["forbidden", "limit_exceeded", "approval_required"],
+  404: ["unknown_key", "not_found", "unknown_route"],
+  405: ["method_not_allowed"],
+  408: ["request_timeout"],
+  409: ["request_id_conflict", "archived"],
+  410: ["cancelled"],
+  429: ["overloaded"],
+};
 
 /** The body of an error, of a call or of one request in a batch. */
-export interface Problem {
-  code?: unknown;
-  detail?: unknown;
-}
+export type Problem = Partial<Record<"code" | "detail" | "logged_request_id" | "logged_key_id" | "logged_message", unknown>>;
 
-/** Returns `unavailable` for an answer that is not the gateway's, since a proxy may have forwarded the call. */
+const readString = (value: unknown) => (typeof value === "string" ? value : undefined);
+
+/** Returns `unavailable` with description if problem is malformed. */
 export function parseProblem(problem: Problem | undefined, description: string, retryAfterMS = 0): CustodyError {
-  if (typeof problem?.code === "string" && typeof problem.detail === "string") return new CustodyError(problem.code, problem.detail, retryAfterMS);
-  return new CustodyError("unavailable", description, retryAfterMS);
+  if (typeof problem?.code !== "string" || typeof problem.detail !== "string") return new CustodyError("unavailable", description, retryAfterMS);
+  return new CustodyError(problem.code, problem.detail, retryAfterMS, readString(problem.logged_request_id), readString(problem.logged_key_id), readString(problem.logged_message));
 }
 
 function parseGatewayURL(text: string): string {
@@ -24,11 +40,39 @@ function parseGatewayURL(text: string): string {
   return url.href.replace(/\/$/, "");
 }
 
-/** Makes single attempts, and moves on to the next gateway after one that may be repeated. */
+/** Calls restartTimeout after every progressSize bytes. */
+async function readBody(response: Response, restartTimeout: () => void): Promise<string> {
+  const reader = response.body?.getReader(), decoder = new TextDecoder();
+  let text = "", size = 0, restartSize = progressSize;
+  for (let chunk = await reader?.read(); chunk?.value; chunk = await reader?.read()) {
+    size += chunk.value.length;
+    if (size > maxResponseSize) {
+      await reader?.cancel();
+      throw new Error(`the response exceeds ${maxResponseSize} bytes`);
+    }
+    if (size >= restartSize) {
+      restartSize = size + progressSize;
+      restartTimeout();
+    }
+    text += decoder.decode(chunk.value, { stream: true });
+  }
+  return text + decoder.decode();
+}
+
+function parseFailure(response: Response, text: string): CustodyError {
+  if (response.status === 413) return new CustodyError("too_large", text.slice(0, 200));
+  const problem = response.headers.get("Content-Type")?.startsWith("application/problem+json") ? JSON.parse(text) as Problem : undefined;
+  const retryAfter = response.headers.get("Retry-After") ?? "", description = `${response.url} answered with the status ${response.status}`;
+  const error = parseProblem(problem, description, /^\d{1,6}$/.test(retryAfter) ? 1000 * Number(retryAfter) : 0);
+  if (error.code === "unavailable" || refusalsByStatus[response.status]?.includes(error.code)) return error;
+  // A proxy may have forwarded the call before it gave its own error.
+  return new CustodyError("unavailable", `${description} and ${error.message}`, error.retryAfterMS);
+}
+
+/** Makes single attempts. */
 export class Transport {
   private readonly urls: string[];
   private readonly authorization: string;
-  private urlIndex = 0;
 
   constructor(urls: readonly string[], token: string) {
     if (urls.length === 0) throw new TypeError("url is an empty list");
@@ -38,30 +82,35 @@ export class Transport {
   }
 
   /** Sends a POST if there is a body, and otherwise a GET. It throws only a CustodyError. */
-  async sendCall<Result>(path: string, body?: string): Promise<Result> {
-    const urlIndex = this.urlIndex;
+  async sendCall<Result>(gatewayIndex: number, path: string, body?: string): Promise<Result> {
     try {
-      return await this.fetchResult<Result>(`${this.urls[urlIndex]}${path}`, body);
+      return await this.fetchResult<Result>(`${this.urls[gatewayIndex]}${path}`, body);
     } catch (cause) {
       const reason = cause instanceof Error && cause.cause instanceof Error ? cause.cause : cause;
-      const error = cause instanceof CustodyError ? cause : new CustodyError("unavailable", `${this.urls[urlIndex]}: ${String(reason)}`);
-      if (error.isRetryable) this.urlIndex = (urlIndex + 1) % this.urls.length;
-      throw error;
+      throw cause instanceof CustodyError ? cause : new CustodyError("unavailable", `${this.urls[gatewayIndex]}: ${String(reason)}`);
     }
   }
 
   private async fetchResult<Result>(url: string, body?: string): Promise<Result> {
-    const response = await fetch(url, {
-      method: body === undefined ? "GET" : "POST",
-      headers: { Authorization: this.authorization, "Content-Type": "application/json" },
-      body,
-      redirect: "manual",
-      signal: AbortSignal.timeout(callTimeoutMS),
-    });
-    if (response.status === 200) return await response.json() as Result;
-    const text = await response.text();
-    if (response.status === 413) throw new CustodyError("too_large", text.slice(0, 200));
-    const problem = response.headers.get("Content-Type")?.startsWith("application/problem+json") ? JSON.parse(text) as Problem : undefined;
-    throw parseProblem(problem, `${url} answered with the status ${response.status}`, 1000 * (Number(response.headers.get("Retry-After")) || 0));
+    const controller = new AbortController();
+    const abortCall = () => controller.abort(new Error(`the call has transferred less than ${progressSize} bytes in ${progressTimeoutMS / 1000} s`));
+    let timer = setTimeout(abortCall, progressTimeoutMS + Math.min(maxUploadMS, 1000 * (body?.length ?? 0) / progressSize));
+    try {
+      const response = await fetch(url, {
+        method: body === undefined ? "GET" : "POST",
+        headers: { Authorization: this.authorization, "Content-Type": "application/json" },
+        body,
+        redirect: "manual",
+        signal: controller.signal,
+      });
+      const text = await readBody(response, () => {
+        clearTimeout(timer);
+        timer = setTimeout(abortCall, progressTimeoutMS);
+      });
+      if (response.status !== 200) throw parseFailure(response, text);
+      return JSON.parse(text) as Result;
+    } finally {
+      clearTimeout(timer);
+    }
   }
 }

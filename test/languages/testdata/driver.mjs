@@ -1,5 +1,6 @@
 // Makes all calls of a script at once through the installed package, and prints each outcome.
 import { readFileSync } from "node:fs";
+import { setTimeout } from "node:timers/promises";
 import { CustodyClient, CustodyError, Verifier } from "@purlane/custody";
 
 const script = JSON.parse(readFileSync(process.argv[2], "utf8"));
@@ -9,6 +10,7 @@ const client = new CustodyClient({
   verifier: script.policy ? await Verifier.parsePolicy(script.policy) : undefined,
   approvals: script.approvals,
   retryTimeoutMS: 1000 * script.retry_timeout,
+  maxConcurrentCalls: script.max_concurrent_calls,
   maxPendingRequests: script.max_pending_requests,
 });
 const methods = {
@@ -18,7 +20,13 @@ const methods = {
   cancel_request: (call) => client.cancelRequest(call.request_id, call.key_id),
   create_key: (call) => client.createKey(call.key_id),
 };
-for (const outcome of await Promise.allSettled(script.calls.map((call) => methods[call.method](call)))) {
-  if (outcome.status === "rejected" && !(outcome.reason instanceof CustodyError)) throw outcome.reason;
-  console.log(JSON.stringify({ value: outcome.value, code: outcome.reason?.code, detail: outcome.reason?.detail }));
+function describeError(error) {
+  if (!(error instanceof CustodyError)) throw error;
+  return { code: error.code, detail: error.detail, logged: [error.loggedRequestID, error.loggedKeyID, error.loggedMessage] };
 }
+const outcomes = [];
+for (const call of script.calls) {
+  if (call.delay) await setTimeout(1000 * call.delay);
+  outcomes.push(methods[call.method](call).then((value) => ({ value }), describeError));
+}
+for (const outcome of await Promise.all(outcomes)) console.log(JSON.stringify(outcome));

@@ -2,6 +2,7 @@
 
 import json
 import sys
+import time
 from pathlib import Path
 
 from custody_client import CustodyClient, CustodyError, Verifier
@@ -13,6 +14,7 @@ client = CustodyClient(
     verifier=Verifier(script["policy"]) if script["policy"] else None,
     approvals=script.get("approvals", ()),
     retry_timeout=script["retry_timeout"],
+    max_concurrent_calls=script.get("max_concurrent_calls", 16),
     max_pending_requests=script["max_pending_requests"],
 )
 methods = {
@@ -22,8 +24,13 @@ methods = {
     "cancel_request": lambda call: client.cancel_request(call["request_id"], call["key_id"]),
     "create_key": lambda call: client.create_key(call["key_id"]),
 }
-for future in [methods[call["method"]](call) for call in script["calls"]]:
+futures = []
+for call in script["calls"]:
+    if call["delay"]:
+        time.sleep(call["delay"])
+    futures.append(methods[call["method"]](call))
+for future in futures:
     try:
         print(json.dumps({"value": future.result()}))
     except CustodyError as error:
-        print(json.dumps({"code": error.code, "detail": error.detail}))
+        print(json.dumps({"code": error.code, "detail": error.detail, "logged": [error.logged_request_id, error.logged_key_id, error.logged_message]}))
