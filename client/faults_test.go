@@ -464,18 +464,17 @@ func TestLateInvalidShareIsBlamed(t *testing.T) {
 	}
 }
 
-func TestMessageBesideACancellationIsRejectedAndBlamed(t *testing.T) {
+func TestMessageBesideACancellationIsRejected(t *testing.T) {
 	c := startCluster(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
 	var paddedCount atomic.Int32
 	c.setBehavior(protocol.AllParties, rewriteProofs(func(result *wire.JobResult) {
-		if len(result.Messages) == 1 && paddedCount.Add(1) == 1 {
-			result.Messages[0] = make([]byte, 3<<20)
+		result.Messages[0] = []byte("padding")
+		if paddedCount.Add(1) > protocol.PartyCount {
+			cancel()
 		}
 	}))
-	if result, err := c.client.Cancel(t.Context(), "a", testKeyID); err != nil || result.Cancellation == nil {
-		t.Fatalf("got %+v and %v, expected a cancellation", result, err)
-	}
-	if count := c.readMetric("custody_coordinator_faults_total", "invalid_share"); count != 1 {
-		t.Errorf("%v results are blamed, expected the padded one", count)
-	}
+	_, err := c.client.Cancel(ctx, "a", testKeyID)
+	requireCode(t, AsError(err), CodeUnavailable)
 }

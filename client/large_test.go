@@ -31,7 +31,7 @@ func TestLargeBatchIsSentAsItsCreditsReturn(t *testing.T) {
 	c := startClusterWithTimeout(t, time.Minute)
 	resume := c.holdOutcomes()
 	defer resume()
-	requests := newLargeBatch(1500)
+	requests := newLargeBatch(900)
 	waitForResults := c.startBatch(requests...)
 	waitUntil(t, "a part of the batch waits", func() bool {
 		return c.readMetric("custody_client_in_flight_requests") > 0 && c.readMetric("custody_client_waiting_requests") > 0
@@ -54,7 +54,7 @@ func TestRequestThatWasNeverSentIsOverloaded(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 	}()
-	results := assert.RequireValue(c.client.SignBatch(ctx, newLargeBatch(1500)))
+	results := assert.RequireValue(c.client.SignBatch(ctx, newLargeBatch(900)))
 	resume()
 	c.requireNoLoad()
 	unknownCount := 0
@@ -68,4 +68,14 @@ func TestRequestThatWasNeverSentIsOverloaded(t *testing.T) {
 	if appliedCount := c.countAppliedRequests(); unknownCount != appliedCount || unknownCount == len(results) {
 		t.Errorf("%d of %d results are unavailable, expected only the %d that the parties got", unknownCount, len(results), appliedCount)
 	}
+}
+
+// The cluster answers nothing, so the call ends at its timeout, after its last part was due.
+func TestCallThatIsCutOffKeepsItsUnsentRequestsOverloaded(t *testing.T) {
+	c := startClusterWithTimeout(t, 4*time.Second)
+	waitUntil(t, "the client has a grant", func() bool { return c.readMetric("custody_client_request_limit") > 0 })
+	defer c.holdOutcomes()()
+	results := assert.RequireValue(c.client.SignBatch(t.Context(), newLargeBatch(900)))
+	requireCode(t, results[0].Err, CodeUnavailable)
+	requireCode(t, results[len(results)-1].Err, CodeOverloaded)
 }

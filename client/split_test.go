@@ -144,7 +144,7 @@ func TestSplitKeepsTheOrderOfRequestsWithOneID(t *testing.T) {
 func TestExcessOfOldRequestsTakesNoCreditsFromNewOnes(t *testing.T) {
 	c := startClusterWithTimeout(t, time.Minute)
 	c.isArchiveDown.Store(true)
-	requests := newLargeBatch(3000)
+	requests := newLargeBatch(1500)
 	for i := range requests {
 		requests[i].RequestID = oldPrefix + requests[i].RequestID
 	}

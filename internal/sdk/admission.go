@@ -342,8 +342,6 @@ func (a *admission) refuseWaiters(now time.Time, queue *waitQueue) {
 		case isOverloaded && age > maxOverloadWait:
 			queue.overloadedAt = now
 			a.recordVerdict(oldest, verdictOverloaded)
-		case age > a.maxWait && oldest.getClass() == classLargeWrite && a.isAnswering(now):
-			a.recordVerdict(oldest, verdictOverloaded)
 		case age > a.maxWait:
 			queue.hasExpiredCall = true
 			a.recordVerdict(oldest, verdictExpired)

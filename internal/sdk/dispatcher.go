@@ -196,7 +196,7 @@ func (d *dispatcher) admitCalls(now time.Time) {
 			decided.dropUnadmitted()
 		case verdictExpired:
 			if timeoutErr == nil {
-				timeoutErr = d.describeExpiry()
+				timeoutErr = d.describeExpiry(now)
 			}
 			decided.refuseCall(timeoutErr)
 		}
@@ -210,7 +210,10 @@ func (d *dispatcher) admitCalls(now time.Time) {
 	d.engine.metrics.waitingRequests.Set(float64(waiting.requestCount))
 }
 
-func (d *dispatcher) describeExpiry() error {
+func (d *dispatcher) describeExpiry(now time.Time) error {
+	if d.admission.isAnswering(now) {
+		return ErrOverloaded
+	}
 	if err := d.engine.findOutageCause(); err != nil {
 		return err
 	}

@@ -73,14 +73,17 @@ func TestSmallerLargeCallTakesTurnsWithAStartedOne(t *testing.T) {
 	}
 }
 
-func TestLargeCallThatExpiresBehindAnotherIsOverloaded(t *testing.T) {
-	for capacity, expected := range map[int]verdict{0: verdictExpired, 1000: verdictOverloaded} {
+func TestCallThatExpiresBehindAnotherIsOverloadedUnlessTheClusterStalls(t *testing.T) {
+	for _, capacity := range []int{0, 1000} {
 		m := newQueueModel(1)
 		size := load{requestCount: 15_000, byteCount: 45_000_000}
 		first, second := m.addCall(m.clients[0], protocol.KindRequests, size), m.addCall(m.clients[0], protocol.KindRequests, size)
-		m.runLoad(8*time.Second, capacity)
-		if first.verdict != verdictCutOff || second.verdict != expected || m.countWaiting() != 0 {
-			t.Errorf("at %d/s the verdicts are %d and %d, and %d requests wait, expected %d, %d and none", capacity, first.verdict, second.verdict, m.countWaiting(), verdictCutOff, expected)
+		m.runLoad(7100*time.Millisecond, capacity)
+		if first.verdict != verdictCutOff || second.verdict != verdictExpired || m.countWaiting() != 0 {
+			t.Errorf("at %d/s the verdicts are %d and %d, and %d requests wait, expected %d, %d and none", capacity, first.verdict, second.verdict, m.countWaiting(), verdictCutOff, verdictExpired)
+		}
+		if isAnswering := m.clients[0].admission.isAnswering(m.now); isAnswering != (capacity > 0) {
+			t.Errorf("at %d/s the cluster counts as answering: %t", capacity, isAnswering)
 		}
 	}
 }

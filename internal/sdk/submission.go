@@ -86,7 +86,7 @@ func runSubmission(sent *envelope, current *epoch) {
 			s.startSigning(s.listOpenPositions())
 		}
 		if s.kind != protocol.KindRequests {
-			s.readPositions(s.removeRefused(s.listPositions()))
+			s.readPositions(s.listOpenPositions())
 		}
 	case <-s.ctx.Done():
 	}

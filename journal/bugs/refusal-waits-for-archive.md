@@ -1,6 +1,6 @@
 # A refusal beside an old retry waits for the archive, with its whole batch
 
-Status: deliberate. Rank 2.
+Status: fixed. Rank 2.
 
 **Found by** a model that checked the promises on real processes, while the S3 server of all seven archives was down.
 
@@ -11,7 +11,7 @@ In a second run, five calls without an old request waited for up to 9 s, and thr
 **Cause.** The SDK merges concurrent calls into one envelope, and splits that if it has an old request. The first envelope can still be ordered and log a request that the second has refused, so only its outcome decides a refusal.
 It needs the archive. That the two calls shared an envelope is inferred from their times, and from this rule.
 
-**Options.** Returning the second envelope's refusal could be a wrong answer. Answering `unavailable` at once would be true, but would fail such a call beside working archives too, where the wait is short.
-A timeout between the two would be one more mechanism, for the time when no party can read its archive. We changed only the manual, which had said that no other request waits.
+**Fix.** Returning the second envelope's refusal could be a wrong answer. Answering `unavailable` at once would be true, but would fail such a call beside working archives too, where the wait is short.
+So the request waits for the first envelope for 1 s, and then gets `unavailable` alone. We had first changed only the manual, and filed the wait as deliberate.
 
-**Test.** `TestRefusalAfterASplitWaitsForTheFirstEnvelope` requires the wait.
+**Test.** `TestRefusalBesideAnotherCallersOldRetryIsUnavailableEarly` requires the bound, and `TestRefusalAfterASplitWaitsForTheFirstEnvelope` still catches a false refusal.

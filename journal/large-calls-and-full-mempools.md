@@ -1,0 +1,65 @@
+# Large calls and full mempools
+
+Forty submitters that each sent 15,000 payouts at once [halted the log](bugs/limits-full-mempools-halt-the-log.md). The cause had been inferred from metrics, so we traced it first.
+All runs here had the seven parties, 41 gateways and the load on five shared cores, with 100 Mbit/s and an RTT of 30 ms. Those cores sign about 30,000 payouts a second. Each figure is one run.
+
+## The trace
+
+There were two halts. The simulation, which has no CPU time, showed the inferred one as soon as its clients ignored their grants: 8 of 10 schedules missed 2 s. Room for proposals and shares ended that.
+
+The real processes showed another. They fetched only a few megabytes, and most proposals were complete at the voters. Yet a step of the event loop waited for about 0.4 s, and each term ended before its votes had arrived.
+A profile gave 40% of a replica's CPU time to decoding the clients' envelopes and their copies, on forty goroutines. The credit window also rose from 2,600 to 300,000, because a submission that its client released after a timeout counted as delivered.
+We had expected the mempool's fix alone to end the halt. With it, the log still stood for 25 s, in a run that shared its cores with our tests.
+
+## Clients
+
+| Option | Result |
+|---|---|
+| Admit the call's fixed envelopes of 512 requests one at a time. | Not built. With 400 clients, one envelope each is 200,000 requests in flight. |
+| Cut each part to the free credits, and wait until those are half of the grant. | Chosen. Waiting keeps the parts large, and 96 credits is the least. |
+| Follow only the measured grant. | A sole batch would need several rounds, and each could meet a stalling signer. |
+| Let each unsaturated client send a multiple of its grant. | Not built. The sum over the clients would be several seconds of queue. |
+| Let the parties divide one call's worth of credits among the clients, as a field of the grant. | Chosen. A sole batch still goes out at once. It is capped at 400 bytes a credit, so that large messages do not fill a link. |
+
+Large calls start one after another, so that an overload refuses whole calls. A call of at most half the size takes turns with the started ones, or a file's batches would wait for one batch of large messages.
+
+| Load | Before | After |
+|---|---|---|
+| 40 × 15,000, with retries | 15,608 receipts after 52 s, and 55 of 76 quiet payouts failed | all 600,000 in 24, 26 and 36 s, with no `unavailable`; quiet p99 1.5, 1.9 and 1.6 s; at most 0.2 s without a block |
+| the same, with two parties down | | 25 s; quiet p99 1.3 s |
+| the same payouts in batches of 500 | 27 s | 17 and 22 s; quiet p99 1.1 and 1.3 s |
+| 24 × 1,000 messages of 16,000 bytes | 256 receipts after 36 s | 23,983 of 24,000 in 41 s; quiet p99 2.2 s |
+| one batch of 15,000, nine times | 0.43 to 0.60 s | 0.44 to 0.60 s |
+| 12,000/s, p99 in three runs | 178 to 249 ms | 162 to 172 ms |
+| 60,000/s in batches of 1,000, p99 of the accepted calls in three runs | 1.0 to 1.5 s | 1.2 to 1.8 s |
+
+The run of 36 s shared its cores with our builds. The large batches reach only 66 to 91% of the rate of the small ones. All forty calls stop sending after 7 s, and their callers wait for at least a second before the next attempt. The gateways also decode the unsent requests again, on the same cores.
+
+We left the order of frames on a connection as it was, and drop no queued frame. The grant now bounds that queue, and the slowest small call beside a batch of 45 MB took 1.2 s.
+Letting small calls and jobs overtake needs four queues, since a job must follow its envelope. A lagging party can also still use the copy of an envelope that others have ordered.
+
+## The mempool
+
+| Room | Bound | Rejected |
+|---|---|---|
+| an account's share | 32 MiB divided by the accounts that hold envelopes, and at least 8 MiB for governance. The sum grows with the logarithm of their number. | A part of the free bytes has a strict bound, but a few hundred busy submitters leave nothing. |
+| a leader's proposals | 128 MiB for each leader. An honest leader's block costs at most half of that. | Without a bound, one block of tiny requests costs 450 MB. With one bound for all leaders, a faulty one could use it up. |
+| expired envelopes | 256 MiB. Further ones stay in their quota. | Without a bound, a submitter could fill the memory during an outage. |
+
+With two obstructing parties beside the flood, the slowest envelope of 100 simulated schedules took 2.9 s, and 7 schedules exceeded 2 s. The blocks kept coming. Fetching further ahead did not help.
+
+## Clients that ignore their grants
+
+These runs used forty gateways of the previous release. They vary widely, so they only suggest an order.
+
+| Replicas, each row with the mempool's fix | Longest time without a block |
+|---|--:|
+| one tolerance for all clients, and a busy answer only when an earlier submission ends | 32 s, beside our tests |
+| also no throughput from timed-out submissions | 3.3 s |
+| without the delayed busy answer, and with a deferred envelope submitted once a peer has it | 14 and 12 s |
+| also one processor for the decoding of such clients | 5.5 and 6.7 s |
+
+We kept the last. Delaying the busy answer needs a queue for each connection, and a client does not learn that the party lacks the envelope of its jobs.
+
+Large messages from such gateways still fill the links, and the log then stands for about 9 s at a time, as it did before. Pausing the reads of such a connection gave 14 s. We believe that the sockets' buffers took the whole load.
+A replica cannot keep unrequested bytes off its link, so the remedy there is to upgrade the gateways.
