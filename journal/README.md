@@ -83,6 +83,8 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Which payout a return means](bank-returns.md)
 - [Stopping a payout of an unbooked batch](bank-stopped-payouts.md)
 - [Sending a gateway call in rounds](gateway-rounds.md)
+- [Retries and timeouts of the Python and TypeScript clients](client-retries.md)
+- [Large calls and full mempools](large-calls-and-full-mempools.md)
 
 ## Storage and the public log
 
