@@ -46,7 +46,8 @@ func (c *Client) CancelRequest(ctx context.Context, request Request) (CancelResu
 	if result.Err != nil && result.Err.Code == CodeCancelled && c.engine.NeedsCanonicalCancellation(request.RequestID) {
 		ctx, cancel := context.WithDeadline(ctx, startedAt.Add(CallTimeout))
 		defer cancel()
-		if err := c.cancelCanonicalForm(ctx, request); err != nil {
+		sendCancellation := func(request Request) *Error { return c.runRequest(ctx, protocol.KindCancellations, request).Err }
+		if err := cancelCanonicalForm(request, sendCancellation); err != nil {
 			return CancelResult{}, err
 		}
 	}
@@ -70,9 +71,15 @@ func (c *Client) CancelRequest(ctx context.Context, request Request) (CancelResu
 
 // cancelCanonicalForm returns nil once no spelling of the cancelled UUID of request can be signed. Under the rules of
 // version 5, a cancellation from before them covers the other spellings only if it has the canonical one.
-func (c *Client) cancelCanonicalForm(ctx context.Context, request Request) *Error {
+func cancelCanonicalForm(request Request, sendCancellation func(Request) *Error) (failure *Error) {
+	defer func() {
+		// A later round's error can say that nothing was sent, which is false of the whole call.
+		if failure != nil && failure.IsRetryable() {
+			failure = &Error{Code: CodeUnavailable, Detail: "request_id is cancelled in this spelling, but perhaps not in its canonical form; repeat the call", Cause: failure.Cause}
+		}
+	}()
 	canonical := Request{RequestID: receipt.CanonicalizeRequestID(request.RequestID), KeyID: request.KeyID}
-	switch err := c.runRequest(ctx, protocol.KindCancellations, canonical).Err; {
+	switch err := sendCancellation(canonical); {
 	case err != nil && (err.Code == CodeCancelled || err.Code == CodeRequestIDConflict && err.LoggedRequestID == request.RequestID):
 		return nil
 	case err != nil && err.Code == CodeForbidden:
@@ -81,8 +88,8 @@ func (c *Client) cancelCanonicalForm(ctx context.Context, request Request) *Erro
 		return err
 	}
 	// Another spelling was logged since the first answer. The parties now name it.
-	if repeated := c.runRequest(ctx, protocol.KindCancellations, request); repeated.Err == nil || repeated.Err.Code != CodeCancelled {
-		return cmp.Or(repeated.Err, Errorf(CodeUnavailable, "the parties have given two answers for request_id; repeat the call"))
+	if repeated := sendCancellation(request); repeated == nil || repeated.Code != CodeCancelled {
+		return cmp.Or(repeated, Errorf(CodeUnavailable, "the parties have given two answers for request_id; repeat the call"))
 	}
 	return nil
 }
