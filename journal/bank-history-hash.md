@@ -34,6 +34,17 @@ The builds alternated. The figures include the changes of [the index](bank-retur
 | with the bank's fixes | 14.0, 15.5, 13.9, 16.9 | 463 to 558 |
 
 An earlier series compared only the release with a later build: 12.5, 12.3 and 9.9 s against 14.1, 17.9 and 13.4 s. The bank's fixes got the blame for that at first, but the second row shows most of the gap without them.
-Its cause was not found. The release's binary was built separately, which may be part of it.
+
+The release's binary has `GOEXPERIMENT=simd`, and a plain `go build` does not. A later series built each commit both ways, and measured CPU time, at a load average of over 200. The builds alternated.
+
+| Build | CPU seconds | Seconds | Peak memory, MiB |
+|---|---|---|---|
+| release `de5420b3`, with `simd` | 34.8, 29.8, 32.6 | 18.8, 15.0, 15.9 | 452 to 467 |
+| `1b3c7cc1`, with `simd` | 33.4, 35.6, 33.2 | 17.7, 18.4, 17.0 | 463 to 542 |
+| release `de5420b3`, plain | 39.4, 40.1, 40.7 | 18.5, 19.6, 20.5 | 408 to 447 |
+| `1b3c7cc1`, plain | 44.1, 42.1, 45.1 | 21.7, 20.8, 25.2 | 472 to 553 |
+
+The build option alone adds 23% to the release's median CPU time, which is about the size of that gap. With the same option, the fixes add 2%, and 10% in a plain build, while runs of one build differ by up to 17%.
+`perf` shows the same shares for both `simd` builds, each within about one point: signatures 29%, the ledger's rules 26%, JSON 21%, and the index 5%.
 
 The index of that batch grew from 24 to 47 MiB. The first run on the release's ledger took 3.5 s, in which it rebuilt the index.
