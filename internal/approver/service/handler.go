@@ -123,10 +123,13 @@ func (h *handler) decidePayouts(ctx context.Context, w http.ResponseWriter, payo
 		switch fields, err := payout.ParseFields(); {
 		case err != nil:
 			h.addRefusal(&first, position, payout, Refusal{Reason: err.Error()})
-		case listed.containsPayee(&fields):
+		// A replacement can block its first payout, whichever account it pays.
+		case fields.Replaces == "" && listed.containsPayee(&fields):
 			first.Approved = append(first.Approved, position)
 		case h.endpoint != nil:
 			unlisted = append(unlisted, position)
+		case fields.Replaces != "":
+			h.addRefusal(&first, position, payout, Refusal{Reason: "an allowlist cannot approve a payout with replaces, and the service has no endpoint; ask another approver"})
 		default:
 			h.addRefusal(&first, position, payout, Refusal{Reason: fmt.Sprintf("the allowlist of key %.64s lacks the payout's account, or has it at another bank", fields.KeyID)})
 		}

@@ -106,6 +106,23 @@ func TestApprovalCoversOnlyTheListedPayouts(t *testing.T) {
 	}
 }
 
+func TestAllowlistApprovesNoReplacement(t *testing.T) {
+	fields := assert.RequireValue(buildPayout("a", listedIBAN).ParseFields())
+	fields.Replaces = "large"
+	replacement := &approver.Payout{Message: assert.RequireValue(fields.BuildMessage())}
+	checkRefusal(t, <-askAbout(connectTo(t, newTestHandler(t, nil, 0)), replacement)[0], false, "a payout with replaces")
+
+	var callCount atomic.Int64
+	caller := connectTo(t, newTestHandler(t, func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		callCount.Add(1)
+		_, _ = fmt.Fprintf(w, `{"results":[{"request_id":"a","approved":%t}]}`, strings.Contains(string(body), `"replaces":"large"`))
+	}, longTimeout))
+	if answer := <-askAbout(caller, replacement)[0]; answer.Approval == nil || callCount.Load() != 1 {
+		t.Errorf("the refusal is %+v after %d calls of the endpoint, expected an approval after 1", answer.Refusal, callCount.Load())
+	}
+}
+
 func TestOnlyAnExactConfirmationApproves(t *testing.T) {
 	const confirmed = `{"request_id":"a","approved":true}`
 	var response atomic.Pointer[string]
