@@ -2,8 +2,10 @@ package governance
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/purlane/custody/internal/protocol"
 )
@@ -25,6 +27,10 @@ func (s *State) AuthorizeReplacement(timestampMS uint64, submitter *Submitter, f
 	if err := s.CheckReplacementPrefix(submitter, first, firstID); err != nil {
 		return err
 	}
+	// With approvers on either side, the replacement needs an approval at any amount.
+	if first != nil && !submitter.hasApprovers() && !first.hasApprovers() && !submitter.limits.coversPayoutsOf(first.limits) && !s.isSameOrSuccessor(submitter, first) {
+		return fmt.Errorf("%w of the submitter: replaces is a payout of submitter %s, which may sign payouts that this submitter may not; send the replacement as that submitter", ErrLimitExceeded, first.id)
+	}
 	// The approvers of a revoked submitter can no longer be changed, so the sender's own stand in for them.
 	if first == nil || first == submitter || !first.hasApprovers() || first.Revoked && submitter.hasApprovers() {
 		return nil
@@ -38,17 +44,33 @@ func (s *State) AuthorizeReplacement(timestampMS uint64, submitter *Submitter, f
 // CheckReplacementPrefix returns ErrForeignReplacement unless submitter could log firstID itself, or is or succeeds first,
 // which has logged it. It applies that rule under any block version. first may be nil.
 func (s *State) CheckReplacementPrefix(submitter, first *Submitter, firstID []byte) error {
-	if bytes.HasPrefix(firstID, []byte(submitter.prefix)) && submitter.hasCanonicalPrefix(firstID) {
+	if bytes.HasPrefix(firstID, []byte(submitter.prefix)) && submitter.hasCanonicalPrefix(firstID) || s.isSameOrSuccessor(submitter, first) {
 		return nil
 	}
+	return ErrForeignReplacement
+}
+
+// isSameOrSuccessor reports whether first, which may be nil, is submitter or one of its predecessors.
+func (s *State) isSameOrSuccessor(submitter, first *Submitter) bool {
 	// A snapshot is not trusted to be free of cycles.
 	for depth, current := 0, submitter; first != nil && current != nil && depth < MaxSubmitters; depth, current = depth+1, s.submitters[current.predecessorID] {
 		// A replacement of a submitter before block version 6 has recorded no predecessor, but has copied the prefix.
 		if current.id == first.id || first.Revoked && first.prefix != "" && first.prefix == current.prefix {
-			return nil
+			return true
 		}
 	}
-	return ErrForeignReplacement
+	return false
+}
+
+// coversPayoutsOf reports whether s permits each single payout that other permits.
+func (s limitSet) coversPayoutsOf(other limitSet) bool {
+	if len(s) == 0 || len(other) == 0 {
+		return len(s) == 0
+	}
+	return !slices.ContainsFunc(other, func(limit activeLimit) bool {
+		own := cmp.Or(s.findLimit(limit.Currency), &activeLimit{}) // An unlisted currency permits nothing.
+		return min(limit.MaxAmount, limit.MaxDailyTotal) > min(own.MaxAmount, own.MaxDailyTotal)
+	})
 }
 
 // hasApprovers reports whether a payout of this owner can need approval.

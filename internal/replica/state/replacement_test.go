@@ -146,3 +146,47 @@ func TestReplacementNeedsTheApprovalsOfTheFirstSubmitter(t *testing.T) {
 	base = n.store.GetSize()
 	checkOutcome(t, n.submitApproved("y", newReplacement("2", "a", "first")), base, "0")
 }
+
+func TestLimitsRestrictReplacements(t *testing.T) {
+	n := newReadyNodeOfVersion(t, protocol.BlockVersion5)
+	n.addSubmitter("small", "a")
+	n.submitAs("small", newPayout("own", "a", "100.00 EUR"))
+	n.submitRequests(newPayout("large", "a", "25000.00 EUR"))
+	n.applyOperations(governance.SetLimits("small", nil, newEuroLimit(1000, 5000)))
+	base, logged := n.store.GetSize(), newReplacement("1", "a", "large")
+	checkOutcome(t, n.submitAs("small", logged), base, "0")
+	n.blockVersion = protocol.BlockVersion6
+	n.applyEnvelopes()
+	replacement := newReplacement("2", "a", "large")
+	outcome := n.submitAs("small", logged, replacement)
+	checkOutcome(t, outcome, base, "0 limit_exceeded")
+	requireDetail(t, outcome, "replaces is a payout of submitter backend")
+
+	// A successor with narrower limits keeps its predecessor's payouts.
+	n.replaceSubmitter("small", "next")
+	n.applyOperations(governance.SetLimits("next", nil, newEuroLimit(900, 5000)))
+	base = n.store.GetSize()
+	checkOutcome(t, n.submitAs("next", newReplacement("3", "a", "own"), replacement), base, "0 limit_exceeded")
+
+	// Only the largest single payout counts, in each currency of the first submitter.
+	n.applyOperations(governance.SetLimits("backend", nil, newEuroLimit(901, 9000)))
+	checkOutcome(t, n.submitAs("next", replacement), 0, "limit_exceeded")
+	n.applyOperations(governance.SetLimits("backend", nil, newEuroLimit(900, 9000)))
+	base = n.store.GetSize()
+	checkOutcome(t, n.submitAs("next", replacement), base, "0")
+	n.applyOperations(governance.SetLimits("backend", nil, governance.Limit{Currency: receipt.Currency{'G', 'B', 'P'}, MaxAmount: 1, MaxDailyTotal: 1}))
+	checkOutcome(t, n.submitAs("next", newReplacement("4", "a", "large")), 0, "limit_exceeded")
+}
+
+func TestApproversPermitReplacementOfWiderSubmitter(t *testing.T) {
+	n := newReadyNode(t)
+	n.addSubmitter("other", "a")
+	n.submitAs("other", newPayout("large", "a", "25000.00 EUR"))
+	n.applyOperations(governance.SetLimits("backend", nil, newEuroLimit(600, 1000)))
+	replacement := newReplacement("1", "a", "large")
+	checkOutcome(t, n.submitRequests(replacement), 0, "limit_exceeded")
+	n.applyOperations(governance.SetApprovers("backend", nil, listApprovers(1, "y"), newEuroLimit(10000, 15000)))
+	base := n.store.GetSize()
+	checkOutcome(t, n.submitRequests(replacement), base, "approval_required")
+	checkOutcome(t, n.submitApproved("y", replacement), base, "0")
+}
