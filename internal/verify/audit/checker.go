@@ -29,6 +29,8 @@ type checker struct {
 	requestCount      uint64
 	cancellationCount uint64
 	proposalCount     int
+	// hasKeyBeforeVersion5 is false if the log can have no request from before that version.
+	hasKeyBeforeVersion5 bool
 }
 
 func newChecker(policy *receipt.Policy) *checker {
@@ -129,6 +131,7 @@ func (c *checker) checkActivation(index uint64, entry []byte) error {
 	}
 	// The governance checker has rejected a second activation of this key ID, and has numbered the key.
 	c.headIndexes = append(c.headIndexes, index)
+	c.hasKeyBeforeVersion5 = c.hasKeyBeforeVersion5 || c.governance.GetGovernanceState().GetRulesVersion() < protocol.BlockVersion5
 	if activation.IsDerived() {
 		return nil
 	}

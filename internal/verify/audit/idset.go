@@ -15,8 +15,13 @@ import (
 const (
 	bucketCount = 256
 	recordSize  = 16
-	indexBits   = 40
-	maxLogSize  = 1<<indexBits - 1
+	// indexBits covers a record's index and its two flags.
+	indexBits  = 40
+	maxLogSize = 1<<(indexBits-2) - 1
+	// flagOldUUID marks the canonical form of a UUID from before block version 5. It conflicts only with flagVersion6.
+	flagOldUUID = 1 << (indexBits - 1)
+	// flagVersion6 marks an entry of block version 6 or later.
+	flagVersion6 = 1 << (indexBits - 2)
 	// maxTableRecords bounds the hash table of one bucket to 64 MiB.
 	maxTableRecords       = 1 << 21
 	concurrentBucketCount = 4
@@ -28,10 +33,17 @@ const (
 type fingerprint [12]byte
 
 // record is the stored form of a request: the last 88 bits of its fingerprint,
-// then its log index. The first 8 bits select the bucket.
+// then its flags and log index. The first 8 bits select the bucket.
 type record struct{ high, low uint64 }
 
 func (r record) getIndex() uint64 { return r.low & maxLogSize }
+
+func (r record) isOldUUID() bool { return r.low&flagOldUUID != 0 }
+
+// conflictsWith requires equal fingerprints.
+func (r record) conflictsWith(other record) bool {
+	return !r.isOldUUID() && !other.isOldUUID() || (r.low|other.low)&flagVersion6 != 0
+}
 
 // idSet finds repeated request IDs with a partitioned hash join on disk.
 type idSet struct {
@@ -53,9 +65,9 @@ func (s *idSet) computeFingerprint(requestID []byte) fingerprint {
 	return fingerprint(digest[:])
 }
 
-func (s *idSet) addRequest(id fingerprint, index uint64) error {
+func (s *idSet) addRequest(id fingerprint, indexAndFlags uint64) error {
 	var encoded [recordSize]byte
-	binary.BigEndian.PutUint64(encoded[8:], index)
+	binary.BigEndian.PutUint64(encoded[8:], indexAndFlags)
 	copy(encoded[:], id[1:])
 	return s.buckets[id[0]].file.appendData(encoded[:])
 }
@@ -113,11 +125,12 @@ func (b *bucket) matchRecords(table recordTable, first, count int64, shouldInser
 			}
 			current := record{binary.BigEndian.Uint64(encoded[:]), binary.BigEndian.Uint64(encoded[8:])}
 			slot := table.findSlot(current)
-			if *slot != (record{}) {
+			if *slot != (record{}) && slot.conflictsWith(current) {
 				a, b := slot.getIndex(), current.getIndex()
 				return fmt.Errorf("entries %d and %d have the same request ID, or spellings of one UUID", min(a, b), max(a, b))
 			}
-			if shouldInsert {
+			// Any other record has all the conflicts that an old UUID has.
+			if shouldInsert && (*slot == record{} || slot.isOldUUID()) {
 				*slot = current
 			}
 		}

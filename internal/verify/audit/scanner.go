@@ -46,6 +46,8 @@ type scanner struct {
 	controlEntries *spillFile
 	// prefixEntryCount is the number of leading control entries that are of the trusted prefix.
 	prefixEntryCount int
+	// lacksOldUUIDs is as in savedState.
+	lacksOldUUIDs bool
 }
 
 // bundle is one concurrent read. The other fields are set before done closes.
@@ -81,8 +83,12 @@ func (s *scanner) scanLog(ctx context.Context, head receipt.Checkpoint, readBund
 	if err := errors.Join(s.requestIDs.checkUniqueness(ctx, func() { _ = bar.Add(1) }), s.saveState()); err != nil {
 		return nil, err
 	}
+	warnings := []string{}
+	if s.lacksOldUUIDs && s.checker.hasKeyBeforeVersion5 && s.checker.governance.GetGovernanceState().GetRulesVersion() >= protocol.BlockVersion6 {
+		warnings = append(warnings, "an earlier release started this audit, so entries of block version 6 are not compared with all spellings of the UUIDs from before version 5; audit once with a new state directory")
+	}
 	return &Summary{
-		Origin: head.Origin, Size: head.Size, Root: head.Root[:], FirstIndex: s.checker.firstIndex, ResumedSize: resumedSize, Warnings: []string{},
+		Origin: head.Origin, Size: head.Size, Root: head.Root[:], FirstIndex: s.checker.firstIndex, ResumedSize: resumedSize, Warnings: warnings,
 		RequestCount: s.checker.requestCount, CancellationCount: s.checker.cancellationCount,
 		KeyCount: len(s.checker.headIndexes), Epoch: s.checker.governance.GetGovernanceState().GetMembership().Epoch, ProposalCount: s.checker.proposalCount,
 		Voids: s.checker.governance.GetGovernanceState().ListVoids(),
@@ -161,13 +167,19 @@ func (s *scanner) fillBundle(ctx context.Context, target *bundle, readBundle Bun
 	}
 }
 
-// addRequestID records what the next entry owns: its ID and, from block version 5 on, the canonical form too.
+// addRequestID records the next entry's ID and its canonical form, which the entry owns from block version 5 on.
 func (s *scanner) addRequestID(own, canonical fingerprint) error {
-	err := s.requestIDs.addRequest(own, s.nextIndex)
-	if err != nil || canonical == (fingerprint{}) || s.checker.governance.GetGovernanceState().GetRulesVersion() < protocol.BlockVersion5 {
+	var ownFlags, canonicalFlags uint64
+	if version := s.checker.governance.GetGovernanceState().GetRulesVersion(); version < protocol.BlockVersion5 {
+		canonicalFlags = flagOldUUID
+	} else if version >= protocol.BlockVersion6 {
+		ownFlags, canonicalFlags = flagVersion6, flagVersion6
+	}
+	err := s.requestIDs.addRequest(own, s.nextIndex|ownFlags)
+	if err != nil || canonical == (fingerprint{}) {
 		return err
 	}
-	return s.requestIDs.addRequest(canonical, s.nextIndex)
+	return s.requestIDs.addRequest(canonical, s.nextIndex|canonicalFlags)
 }
 
 func (s *scanner) checkBundle(ctx context.Context, current *bundle) error {

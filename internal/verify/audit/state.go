@@ -20,8 +20,11 @@ const (
 	controlEntriesFileName = "control-entries"
 )
 
-// stateFormat also versions the spill files, which the state describes.
-var stateFormat = durable.Format{Magic: "CUSTAUDT", Version: 1}
+// stateFormat also versions the spill files, which the state describes. Version 2 adds the flags of a record.
+var (
+	stateFormat             = durable.Format{Magic: "CUSTAUDT", Version: 2}
+	stateFormatWithoutFlags = durable.Format{Magic: stateFormat.Magic, Version: 1}
+)
 
 // savedState is the audit's position after NextIndex entries. Checkpoint is empty before the first save.
 type savedState struct {
@@ -37,6 +40,8 @@ type savedState struct {
 	// These describe the trusted prefix, and are absent after an audit of the whole log.
 	FirstIndex       uint64 `json:"first_index,omitempty"`
 	PrefixEntryCount int    `json:"prefix_entry_count,omitempty"`
+	// LacksOldUUIDs means that version 1 has recorded the first entries, without flagOldUUID.
+	LacksOldUUIDs bool `json:"lacks_old_uuids,omitempty"`
 }
 
 type savedBucket struct {
@@ -54,6 +59,10 @@ func (s *scanner) loadState() error {
 	body, err := durable.ReadDocument(s.directory.GetPath(stateFileName), stateFormat)
 	if errors.Is(err, fs.ErrNotExist) {
 		body, err = s.createState()
+	} else if errors.Is(err, durable.ErrUnsupportedVersion) {
+		if earlier, earlierErr := durable.ReadDocument(s.directory.GetPath(stateFileName), stateFormatWithoutFlags); earlierErr == nil {
+			body, err, state.LacksOldUUIDs = earlier, nil, true
+		}
 	}
 	if err != nil {
 		return err
@@ -68,6 +77,7 @@ func (s *scanner) loadState() error {
 	}
 
 	s.nextIndex, s.prefixEntryCount = state.NextIndex, state.PrefixEntryCount
+	s.lacksOldUUIDs = state.LacksOldUUIDs && state.NextIndex > 0
 	s.controlEntries = &spillFile{path: s.directory.GetPath(controlEntriesFileName), written: state.ControlEntries}
 	s.requestIDs = &idSet{key: state.FingerprintKey, tableRecords: maxTableRecords}
 	for i, saved := range state.Buckets {
@@ -138,7 +148,7 @@ func (s *scanner) saveState() error {
 		Checkpoint: string(s.checkpoint.Note), NextIndex: s.nextIndex, TimestampMS: s.checker.timestampMS,
 		RequestCount: s.checker.requestCount, CancellationCount: s.checker.cancellationCount,
 		ControlEntries: s.controlEntries.written, FingerprintKey: s.requestIDs.key,
-		FirstIndex: s.checker.firstIndex, PrefixEntryCount: s.prefixEntryCount, HeadIndexes: s.checker.headIndexes,
+		FirstIndex: s.checker.firstIndex, PrefixEntryCount: s.prefixEntryCount, HeadIndexes: s.checker.headIndexes, LacksOldUUIDs: s.lacksOldUUIDs,
 	}
 	for i := 0; i < bucketCount && err == nil; i++ {
 		current := &s.requestIDs.buckets[i]
