@@ -136,3 +136,61 @@ func fetchWithHedging[Value any](ctx context.Context, candidates []*party, hedge
 	}
 	return value, false
 }
+
+// fetchAgreedList returns the list that three parties give. It asks three, and a further one for each
+// that fails, disagrees or exceeds the hedge delay. It demotes those, so that they delay no later call.
+func fetchAgreedList[Element any](ctx context.Context, c *Client, name string, isEqual func(a, b Element) bool,
+	fetch func(context.Context, *party) ([]Element, error),
+) ([]Element, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	unasked, hedgeDelay := c.orderParties(Sources{}), c.timeout/10
+	outcomes := make(chan outcome[[]Element], len(unasked))
+	answers := make([]Answer[[]Element], len(c.policy.Witnesses))
+	for witness := range answers {
+		answers[witness].Err = errStraggler
+	}
+	// timely has the parties with an open request that has not exceeded hedgeDelay.
+	var timely, answered []*party
+	hedgeTimer := time.NewTimer(hedgeDelay)
+	defer hedgeTimer.Stop()
+	for remainingCount, agreedCount := len(unasked), 0; agreedCount < protocol.WeakQuorum && agreedCount+remainingCount >= protocol.WeakQuorum; {
+		for ; len(unasked) > 0 && agreedCount+len(timely) < protocol.WeakQuorum; unasked = unasked[1:] {
+			source := unasked[0]
+			timely = append(timely, source)
+			hedgeTimer.Reset(hedgeDelay)
+			go func() {
+				list, err := fetch(ctx, source)
+				outcomes <- outcome[[]Element]{source, list, err}
+			}()
+		}
+		select {
+		case <-hedgeTimer.C:
+			for _, source := range timely {
+				source.recordFailure()
+			}
+			timely = nil
+		case result := <-outcomes:
+			if ctx.Err() != nil {
+				return nil, ctx.Err()
+			}
+			remainingCount--
+			timely = slices.DeleteFunc(timely, func(source *party) bool { return source == result.source })
+			answers[result.source.witness] = Answer[[]Element]{result.value, result.err}
+			if result.err != nil {
+				result.source.recordFailure()
+				continue
+			}
+			answered = append(answered, result.source)
+			dissenters := slices.DeleteFunc(slices.Clone(answered), func(source *party) bool {
+				return slices.EqualFunc(answers[source.witness].Value, result.value, isEqual)
+			})
+			if agreedCount = max(agreedCount, len(answered)-len(dissenters)); agreedCount >= protocol.WeakQuorum {
+				for _, source := range dissenters {
+					source.recordFailure()
+				}
+			}
+		}
+	}
+	return selectList(c.policy, name, answers, isEqual)
+}

@@ -8,9 +8,12 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
@@ -126,6 +129,43 @@ func TestProxyCannotChangeTheKeysOfANamespace(t *testing.T) {
 			})
 			if (err != nil) != test.expectsError || err == nil && !slices.Equal(listed, []string{"merchant-0 true", "merchant-1 true"}) {
 				t.Errorf("%s: got the keys %q and error %v", name, listed, err)
+			}
+		}
+	})
+}
+
+func TestTwoPartiesCannotSlowTheKeysOfANamespace(t *testing.T) {
+	logtest.Simulate(t, func(t *testing.T) {
+		const timeout, listingCount = 5 * time.Second, 30
+		cluster := logtest.NewMemoryCluster(t)
+		publishKey := func(keyID string) *logtest.View {
+			log := cluster.NewLog()
+			log.AddEntries(cluster.ListNamespaceEntries(10)...)
+			log.AddDerivedKey(keyID)
+			return log.Publish()
+		}
+		view := publishKey("merchant-0")
+		slow := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if !strings.HasPrefix(request.URL.Path, "/derived-keys/") || wait.SleepFor(request.Context(), timeout-time.Second) == nil {
+				view.ServeHTTP(writer, request)
+			}
+		})
+		for name, second := range map[string]http.Handler{"slow": slow, "lying": logtest.RoutePrefix("/derived-keys/", publishKey("merchant-1"), view)} {
+			cluster.Serve(protocol.AllParties, view)
+			cluster.Serve(protocol.NewPartySet(1), slow)
+			cluster.Serve(protocol.NewPartySet(2), second)
+			client, start := cluster.NewClient(logclient.Options{Timeout: timeout}), time.Now()
+			namespace := assert.RequireValue(client.FetchNamespace(t.Context(), logtest.NamespacePrefix))
+			for range listingCount {
+				assert.RequireNoError(t, client.VisitDerivedKeys(t.Context(), view.Checkpoint, namespace, func(page []logclient.ListedKey) error {
+					if len(page) != 1 || page[0].KeyID != "merchant-0" {
+						t.Errorf("a slow and a %s party: got the keys %+v, expected merchant-0", name, page)
+					}
+					return nil
+				}))
+			}
+			if elapsed := time.Since(start); elapsed > 2*timeout/10 {
+				t.Errorf("a slow and a %s party: %d listings took %v, expected at most one hedge delay for each party", name, listingCount, elapsed)
 			}
 		}
 	})

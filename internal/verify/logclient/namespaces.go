@@ -171,28 +171,12 @@ func (c *Client) fetchAgreedHeads(ctx context.Context, size uint64, prefix strin
 	return agreed, nil
 }
 
-// fetchAgreedKeyPage asks three parties, and all of them unless those agree.
 func (c *Client) fetchAgreedKeyPage(ctx context.Context, size uint64, prefix string, offset int) ([]ListedKey, error) {
 	path := fmt.Sprintf("/derived-keys/%d/%s?offset=%d&signed", size, escapeID(prefix), offset)
-	fetchPage := func(ctx context.Context, source *party) ([]ListedKey, error) {
+	return fetchAgreedList(ctx, c, "key", isSameKey, func(ctx context.Context, source *party) ([]ListedKey, error) {
 		page, err := fetchStatement[keyPage](ctx, c, source, path, size, governance.FormatDerivedKeysView(prefix, offset))
 		return page.Keys, err
-	}
-	sources := c.orderParties(Sources{})
-	answers := make([]Answer[[]ListedKey], min(len(sources), protocol.WeakQuorum))
-	var requests sync.WaitGroup
-	for i := range answers {
-		requests.Go(func() {
-			if answers[i].Value, answers[i].Err = fetchPage(ctx, sources[i]); answers[i].Err != nil && ctx.Err() == nil {
-				sources[i].recordFailure()
-			}
-		})
-	}
-	requests.Wait()
-	if page, err := selectList(c.policy, "key", answers, isSameKey); err == nil {
-		return page, nil
-	}
-	return selectList(c.policy, "key", fetchFromAll(ctx, c, fetchPage), isSameKey)
+	})
 }
 
 // FindAbsentKeys returns those of keyIDs that three parties, of which one is honest, report as not active below size.

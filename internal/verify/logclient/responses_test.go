@@ -75,9 +75,9 @@ type transportFunc func(*http.Request) (*http.Response, error)
 
 func (f transportFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
 
-// runReaders calls each method of a Client, and returns the paths that they requested. All
+// runReaders calls each of readers, and returns the paths that they requested. All
 // parties pass the responses of route through rewrite, as a proxy in front of them could.
-func (f *responseFixture) runReaders(t *testing.T, route string, rewrite func([]byte) []byte) (paths *sync.Map) {
+func (f *responseFixture) runReaders(t *testing.T, readers []readerFunc, route string, rewrite func([]byte) []byte) (paths *sync.Map) {
 	paths = new(sync.Map)
 	options := logclient.Options{Timeout: time.Second, Transport: transportFunc(func(request *http.Request) (*http.Response, error) {
 		paths.Store(request.URL.Path, true)
@@ -97,7 +97,10 @@ func (f *responseFixture) runReaders(t *testing.T, route string, rewrite func([]
 	logtest.Simulate(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
-		f.callReaders(ctx, t, options)
+		client := assert.RequireValue(logclient.New(f.cluster.Policy, options))
+		for _, read := range readers {
+			read(readerCall{ctx, t, client, options})
+		}
 		if ctx.Err() != nil {
 			t.Errorf("the readers have not ended after an hour of virtual time")
 		}
@@ -105,81 +108,148 @@ func (f *responseFixture) runReaders(t *testing.T, route string, rewrite func([]
 	return paths
 }
 
-// callReaders permits any error, but no wrong result.
-func (f *responseFixture) callReaders(ctx context.Context, t *testing.T, options logclient.Options) {
+// readerCall holds the arguments of a readerFunc.
+type readerCall struct {
+	ctx     context.Context
+	t       *testing.T
+	client  *logclient.Client
+	options logclient.Options
+}
+
+// readerFunc calls a method of a Client. It permits any error, but no wrong result.
+type readerFunc func(readerCall)
+
+func (c readerCall) checkResult(name string, err error, isCorrect func() bool) {
+	if err == nil && !isCorrect() {
+		c.t.Errorf("%s has a wrong result and no error", name)
+	}
+}
+
+// listReaders covers each method of a Client.
+func (f *responseFixture) listReaders() []readerFunc {
 	policy, checkpoint := f.cluster.Policy, f.view.Checkpoint
-	client := assert.RequireValue(logclient.New(policy, options))
-	checkResult := func(name string, err error, isCorrect func() bool) {
-		if err == nil && !isCorrect() {
-			t.Errorf("%s has a wrong result and no error", name)
+	proveRequestID := func(requestID string, isLogged bool) readerFunc {
+		return func(c readerCall) {
+			owner, _, err := c.client.ProveRequestID(c.ctx, requestID, checkpoint)
+			c.checkResult("ProveRequestID", err, func() bool { return (owner != nil) == isLogged })
 		}
 	}
-	latest, _ := logclient.FetchLatestPolicy(ctx, policy, options)
-	checkResult("FetchLatestPolicy", nil, func() bool { return latest.Epoch <= 1 })
-	_, _ = logclient.FetchMembershipHistory(ctx, policy, options)
-	_, _ = logclient.FetchCurrentState(ctx, policy, time.Time{}, options)
-	_, _ = client.CheckEpoch(ctx, checkpoint, 0)
-	prefix, err := client.FetchPrefix(ctx, receipt.Checkpoint{Size: f.earlier.Size}, checkpoint, logclient.Sources{})
-	checkResult("FetchPrefix", err, func() bool { return prefix.Root == f.earlier.Root })
-	keys, err := client.ListKeys(ctx, checkpoint)
-	checkResult("ListKeys", err, func() bool { return len(keys) == len(logtest.KeyIDs) })
-	key, err := client.FetchKeyProof(ctx, "key-1")
-	checkResult("FetchKeyProof", err, func() bool { return key.PublicKey == f.view.Keys["key-1"].PublicKey })
-	if namespace, err := client.FetchNamespace(ctx, logtest.NamespacePrefix); err == nil {
-		keys = nil
-		err = client.VisitDerivedKeys(ctx, checkpoint, namespace, func(page []logclient.ListedKey) error {
-			keys = append(keys, page...)
-			return nil
-		})
-		checkResult("VisitDerivedKeys", err, func() bool { return len(keys) == 1 && keys[0].KeyID == "merchant-0" })
+	return []readerFunc{
+		func(c readerCall) {
+			latest, _ := logclient.FetchLatestPolicy(c.ctx, policy, c.options)
+			c.checkResult("FetchLatestPolicy", nil, func() bool { return latest.Epoch <= 1 })
+		},
+		func(c readerCall) { _, _ = logclient.FetchMembershipHistory(c.ctx, policy, c.options) },
+		func(c readerCall) { _, _ = logclient.FetchCurrentState(c.ctx, policy, time.Time{}, c.options) },
+		func(c readerCall) { _, _ = c.client.CheckEpoch(c.ctx, checkpoint, 0) },
+		func(c readerCall) {
+			prefix, err := c.client.FetchPrefix(c.ctx, receipt.Checkpoint{Size: f.earlier.Size}, checkpoint, logclient.Sources{})
+			c.checkResult("FetchPrefix", err, func() bool { return prefix.Root == f.earlier.Root })
+		},
+		func(c readerCall) {
+			keys, err := c.client.ListKeys(c.ctx, checkpoint)
+			c.checkResult("ListKeys", err, func() bool { return len(keys) == len(logtest.KeyIDs) })
+		},
+		func(c readerCall) {
+			key, err := c.client.FetchKeyProof(c.ctx, "key-1")
+			c.checkResult("FetchKeyProof", err, func() bool { return key.PublicKey == f.view.Keys["key-1"].PublicKey })
+		},
+		func(c readerCall) {
+			namespace, err := c.client.FetchNamespace(c.ctx, logtest.NamespacePrefix)
+			if err != nil {
+				return
+			}
+			var keys []logclient.ListedKey
+			err = c.client.VisitDerivedKeys(c.ctx, checkpoint, namespace, func(page []logclient.ListedKey) error {
+				keys = append(keys, page...)
+				return nil
+			})
+			c.checkResult("VisitDerivedKeys", err, func() bool { return len(keys) == 1 && keys[0].KeyID == "merchant-0" })
+		},
+		proveRequestID(cancelledUUID, true), proveRequestID("derived", true), proveRequestID("unused", false),
+		func(c readerCall) {
+			entry, err := c.client.FindRequest(c.ctx, "derived", checkpoint.Size)
+			c.checkResult("FindRequest", err, func() bool { return entry != nil })
+		},
+		func(c readerCall) {
+			search := &logclient.ChainSearch{Checkpoint: checkpoint, Names: []string{"key-0", "merchant-*"}, FirstIndex: f.earlier.Size - 2, ScanLength: 1 << 30}
+			entries, err := c.client.SearchChains(c.ctx, search)
+			c.checkResult("SearchChains", err, func() bool { return len(entries) == 2*protocol.ChainPageSize+2 })
+		},
+		func(c readerCall) {
+			logclient.FindAgreedHead(c.client.FetchHeads(c.ctx, checkpoint.Size, []string{"key-0"}), 0)
+		},
+		func(c readerCall) {
+			_, _ = c.client.FetchGovernanceState(c.ctx, f.earlier.Checkpoint, protocol.Digest{})
+		},
+		func(c readerCall) { _, _ = c.client.ReplayGovernance(c.ctx, f.earlier.Checkpoint) },
+		func(c readerCall) {
+			_ = c.client.VisitProposals(c.ctx, checkpoint, 1, func(*logclient.LoggedProposal) error { return nil })
+		},
+		func(c readerCall) {
+			if tree, err := c.client.OpenTree(c.ctx, checkpoint, logclient.Sources{}); err == nil {
+				_, _ = tree.FetchBundleAndCheckTile(c.ctx, 1)
+			}
+		},
 	}
-	for requestID, isLogged := range map[string]bool{cancelledUUID: true, "derived": true, "unused": false} {
-		owner, _, err := client.ProveRequestID(ctx, requestID, checkpoint)
-		checkResult("ProveRequestID", err, func() bool { return (owner != nil) == isLogged })
+}
+
+// findReadersByRoute returns the readers that request each of readerRoutes if all responses are honest.
+func (f *responseFixture) findReadersByRoute(t *testing.T) map[string][]readerFunc {
+	readers := map[string][]readerFunc{}
+	for _, read := range f.listReaders() {
+		paths := f.runReaders(t, []readerFunc{read}, "", func(body []byte) []byte { return body })
+		for _, route := range readerRoutes {
+			for path := range paths.Range {
+				if strings.HasPrefix(path.(string), route) {
+					readers[route] = append(readers[route], read)
+					break
+				}
+			}
+		}
 	}
-	entry, err := client.FindRequest(ctx, "derived", checkpoint.Size)
-	checkResult("FindRequest", err, func() bool { return entry != nil })
-	entries, err := client.SearchChains(ctx, &logclient.ChainSearch{Checkpoint: checkpoint, Names: []string{"key-0", "merchant-*"}, FirstIndex: f.earlier.Size - 2, ScanLength: 1 << 30})
-	checkResult("SearchChains", err, func() bool { return len(entries) == 2*protocol.ChainPageSize+2 })
-	logclient.FindAgreedHead(client.FetchHeads(ctx, checkpoint.Size, []string{"key-0"}), 0)
-	_, _ = client.FetchGovernanceState(ctx, f.earlier.Checkpoint, protocol.Digest{})
-	_, _ = client.ReplayGovernance(ctx, f.earlier.Checkpoint)
-	_ = client.VisitProposals(ctx, checkpoint, 1, func(*logclient.LoggedProposal) error { return nil })
-	if tree, err := client.OpenTree(ctx, checkpoint, logclient.Sources{}); err == nil {
-		_, _ = tree.FetchBundleAndCheckTile(ctx, 1)
-	}
+	return readers
 }
 
 func TestNoExtremeNumberCrashesAReader(t *testing.T) {
 	t.Parallel()
 	f := newResponseFixture(t)
-	paths := f.runReaders(t, "", func(body []byte) []byte { return body })
+	readers := f.findReadersByRoute(t)
 	for _, route := range readerRoutes {
-		var isRequested bool
-		for path := range paths.Range {
-			isRequested = isRequested || strings.HasPrefix(path.(string), route)
-		}
-		if !isRequested {
+		if len(readers[route]) == 0 {
 			t.Errorf("no reader has requested %s", route)
 		}
 		if strings.HasPrefix(route, "/tile/") || strings.HasPrefix(route, "/entr") || strings.HasPrefix(route, "/proof/") || route == "/chain/" || route == "/absence/" {
 			continue // These responses have no decimal number.
 		}
 		for _, number := range extremeNumbers {
-			f.runReaders(t, route, func(body []byte) []byte { return numberSyntax.ReplaceAll(body, []byte("${1}"+number)) })
+			f.runReaders(t, f.listReaders(), route, func(body []byte) []byte { return numberSyntax.ReplaceAll(body, []byte("${1}"+number)) })
 		}
 	}
 }
 
-// FuzzResponses replaces removedSize bytes at offset, in each response of one route.
+// FuzzResponses replaces removedSize bytes at offset, in each response of one route to one of its readers.
+// Pass -fuzzminimizetime=1x: the parties' random order varies the coverage, so minimization would take most of the time.
 func FuzzResponses(f *testing.F) {
+	const maxReadersPerRoute = 8
 	fixture := newResponseFixture(f)
-	for route := range readerRoutes {
-		f.Add(uint8(route), uint16(0), uint16(0xffff), []byte(`{"indexes":[18446744073709551615],"keys":[{}],"state":null,"entry":"","root":{}}`))
-		f.Add(uint8(route), uint16(0), uint16(2), []byte{0xff, 0xff})
+	for route := range uint8(len(readerRoutes)) {
+		for reader := range uint8(maxReadersPerRoute) {
+			f.Add(route, reader, uint16(0), uint16(0xffff), []byte(`{"indexes":[18446744073709551615],"keys":[{}],"state":null,"entry":"","root":{}}`))
+			f.Add(route, reader, uint16(0), uint16(2), []byte{0xff, 0xff})
+		}
 	}
-	f.Fuzz(func(t *testing.T, route uint8, offset, removedSize uint16, inserted []byte) {
-		fixture.runReaders(t, readerRoutes[int(route)%len(readerRoutes)], func(body []byte) []byte {
+	var readersByRoute map[string][]readerFunc
+	f.Fuzz(func(t *testing.T, routeIndex, readerIndex uint8, offset, removedSize uint16, inserted []byte) {
+		if readersByRoute == nil {
+			readersByRoute = fixture.findReadersByRoute(t)
+		}
+		route := readerRoutes[int(routeIndex)%len(readerRoutes)]
+		readers := readersByRoute[route]
+		if len(readers) == 0 || len(readers) > maxReadersPerRoute {
+			t.Fatalf("%s has %d readers, expected 1 to %d", route, len(readers), maxReadersPerRoute)
+		}
+		fixture.runReaders(t, []readerFunc{readers[int(readerIndex)%len(readers)]}, route, func(body []byte) []byte {
 			start := int(offset) % (len(body) + 1)
 			return bytes.Join([][]byte{body[:start], inserted, body[min(start+int(removedSize), len(body)):]}, nil)
 		})
