@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/purlane/custody/internal/payoutfile"
 	"github.com/purlane/custody/internal/verify/monitor"
@@ -57,9 +59,10 @@ func (f expectedFiles) closeFiles() {
 	}
 }
 
-// findMessage prefers a valid row to an invalid one, which it may correct.
+// findMessage prefers a valid row to a refusable one, and that to an invalid one. Each may correct the next.
 func (f expectedFiles) findMessage(requestID string) (message []byte, err error) {
 	var problem error
+	var refusable [][]byte
 	for _, file := range f {
 		request, err := file.FindRow(requestID)
 		switch {
@@ -68,34 +71,43 @@ func (f expectedFiles) findMessage(requestID string) (message []byte, err error)
 		case request == nil && problem == nil:
 			problem = file.invalidRows[requestID]
 		case request == nil:
+		case file.IsRefusable(requestID):
+			refusable = append(refusable, request.Message)
 		case message != nil && !bytes.Equal(message, request.Message):
 			return nil, fmt.Errorf("two files of --expected have different payouts with request_id %q", requestID)
 		default:
 			message = request.Message
 		}
 	}
-	if message == nil && problem != nil {
+	switch refusable = slices.CompactFunc(refusable, bytes.Equal); {
+	case message != nil:
+		return message, nil
+	case len(refusable) == 1:
+		return refusable[0], nil
+	case len(refusable) > 1:
+		return nil, &reconcile.InvalidRowError{Cause: errors.New("two files of --expected have different rows that a gateway would refuse")}
+	case problem != nil:
 		return nil, &reconcile.InvalidRowError{Cause: problem}
 	}
-	return message, nil
+	return nil, nil
 }
 
 // newExpectedReader returns a monitor.KeyConfig.ReadExpected. It prints the problem of each invalid row once.
-func newExpectedReader(options payoutfile.ReadOptions) func(context.Context, io.Reader, func(string, [sha256.Size]byte)) error {
+func newExpectedReader(options payoutfile.ReadOptions) func(context.Context, io.Reader, monitor.RowVisitor) error {
 	const maxWarnings = 100
 	options.IsExpected = true
 	warnedIDs := map[string]bool{}
-	return func(ctx context.Context, input io.Reader, visit func(requestID string, messageHash [sha256.Size]byte)) error {
+	return func(ctx context.Context, input io.Reader, visit monitor.RowVisitor) error {
 		problems := map[string]error{}
 		options.SkipInvalidRow = func(requestID string, problem *payoutfile.RowError) { problems[requestID] = problem }
-		if err := payoutfile.VisitMessageHashes(ctx, input, options, func(requestID string, messageHash [sha256.Size]byte) {
+		if err := payoutfile.VisitMessageHashes(ctx, input, options, func(requestID string, messageHash [sha256.Size]byte, isRefusable bool) {
 			delete(problems, requestID)
-			visit(requestID, messageHash)
+			visit(requestID, messageHash, isRefusable)
 		}); err != nil {
 			return err
 		}
 		for requestID, problem := range problems {
-			visit(requestID, monitor.InvalidRowHash)
+			visit(requestID, monitor.InvalidRowHash, false)
 			if !warnedIDs[requestID] && len(warnedIDs) < maxWarnings {
 				warnedIDs[requestID] = true
 				fmt.Fprintf(os.Stderr, "An expected row is invalid, so a payout with request_id %q is unknown unless it has a valid row too: %v\n", requestID, problem)

@@ -16,7 +16,7 @@ import (
 const expectedHeader = "request_id,key_id,amount,currency,beneficiary,reference\n"
 
 func listExpectedIDs(t *testing.T, text string) (requestIDs []string, err error) {
-	err = newExpectedReader(payoutfile.ReadOptions{})(t.Context(), strings.NewReader(text), func(requestID string, _ [sha256.Size]byte) { requestIDs = append(requestIDs, requestID) })
+	err = newExpectedReader(payoutfile.ReadOptions{})(t.Context(), strings.NewReader(text), func(requestID string, _ [sha256.Size]byte, _ bool) { requestIDs = append(requestIDs, requestID) })
 	return requestIDs, err
 }
 
@@ -69,7 +69,7 @@ func TestMonitorKeepsNoMessagesOfPayoutFile(t *testing.T) {
 		return int64(statistics.HeapAlloc)
 	}
 	before, visitCount := measureHeap(), 0
-	assert.RequireNoError(t, newExpectedReader(payoutfile.ReadOptions{})(t.Context(), strings.NewReader(text.String()), func(string, [sha256.Size]byte) {
+	assert.RequireNoError(t, newExpectedReader(payoutfile.ReadOptions{})(t.Context(), strings.NewReader(text.String()), func(string, [sha256.Size]byte, bool) {
 		if visitCount++; visitCount != 1 {
 			return
 		}

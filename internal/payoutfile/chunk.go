@@ -26,6 +26,8 @@ type checkedRow struct {
 	objections []*RowError
 	// splitObjection is set if another reading of the row's cells changes its payment.
 	splitObjection *RowError
+	// refusal is set only with ReadOptions.SkipInvalidRow, if the row has a message and is refusable.
+	refusal *RowError
 }
 
 // readChunk returns the rows up to the end of the chunk, or up to the error.
@@ -64,6 +66,9 @@ func (v *validator) checkRow(r *checkedRow) {
 		if err := v.options.ApplyAcceptedValues(lint.CheckUnsignedCell(c.value, &r.payout), c.value); err != nil {
 			r.problems = append(r.problems, &RowError{Line: r.line, Column: c.column.position, Field: c.column.name, Cause: err})
 		}
+	}
+	if v.options.SkipInvalidRow != nil && !v.isInitiation && r.payout.Scheme != "" {
+		r.refusal = v.findRefusal(r)
 	}
 	if v.options.hashesMessages {
 		hash := sha256.Sum256(NormalizeMessage(message))

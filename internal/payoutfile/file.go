@@ -52,7 +52,7 @@ func NewRefusal(path string, cause error) error {
 // VisitMessageHashes calls visit with the SHA-256 of each row's normalized message. It reads input as OpenFile
 // does, but without a temporary file, and input may be empty. If only single rows are invalid, it visits the
 // others before it returns their RowErrors. An ID with conflicting rows gets a hash that no message has.
-func VisitMessageHashes(ctx context.Context, input io.Reader, options ReadOptions, visit func(requestID string, messageHash [sha256.Size]byte)) error {
+func VisitMessageHashes(ctx context.Context, input io.Reader, options ReadOptions, visit func(requestID string, messageHash [sha256.Size]byte, isRefusable bool)) error {
 	options.hashesMessages = true
 	rows := newSpool(&memoryStorage{})
 	summary, validationErr := validateRows(ctx, input, options, rows)
@@ -64,9 +64,9 @@ func VisitMessageHashes(ctx context.Context, input io.Reader, options ReadOption
 		case err != nil:
 			return err
 		case !hasConflict:
-			visit(row.RequestID, [sha256.Size]byte(row.Message))
+			visit(row.RequestID, [sha256.Size]byte(row.Message), summary.refusableIDs[row.RequestID])
 		case row.Line == firstLine:
-			visit(row.RequestID, sha256.Sum256(nil))
+			visit(row.RequestID, sha256.Sum256(nil), false)
 		}
 	}
 	return validationErr

@@ -39,7 +39,8 @@ type ReadOptions struct {
 	// the gateway's API. A file that lacks a column of Profile and has the standard ones is read without it.
 	IsExpected bool
 	// SkipInvalidRow is optional, and gets each row that has a valid request ID but no message, such as one that a gateway
-	// has refused. The row is then no error, and the file has no payout for it.
+	// has refused. The row is then no error, and the file has no payout for it. It also gets a row with a message
+	// that a gateway would refuse, if another row has its ID and another message.
 	SkipInvalidRow func(requestID string, problem *RowError)
 	// SpoolDirectory holds the temporary file of the rows. The default is os.TempDir.
 	SpoolDirectory string

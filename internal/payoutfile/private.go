@@ -31,8 +31,11 @@ func hasScheme(text *bufio.Reader, options *ReadOptions) (bool, error) {
 	readRow, err := selectRowReader(bufio.NewReaderSize(bytes.NewReader(start), MaxRowSize), &layout{options: options, profile: privateProfile})
 	for err == nil {
 		var first row
-		if first, err = readRow(); err == nil {
-			return strings.TrimFunc(first.cells[fieldScheme].value, isPadding) != "", nil
+		first, err = readRow()
+		// A row that is skipped for a mistyped member can be the only one.
+		isPrivate := first.cells != nil && strings.TrimFunc(first.cells[fieldScheme].value, isPadding) != ""
+		if err == nil || isPrivate && options.SkipInvalidRow != nil {
+			return isPrivate, nil
 		} else if _, isRowError := errors.AsType[*RowError](err); isRowError {
 			err = nil
 		}
@@ -48,10 +51,18 @@ func setDetails(payout *receipt.Payout, values *[fieldCount]string) {
 	scheme.Normalize(payout)
 }
 
+// findViolation returns nil if the row's payout obeys its scheme.
+func (v *validator) findViolation(r *checkedRow) *RowError {
+	if violation := scheme.Check(&r.payout); violation != nil {
+		return v.newFieldError(&r.row, field(slices.Index(fieldNames[:], violation.Field)), violation.Cause)
+	}
+	return nil
+}
+
 // checkInstruction objects to what the gateway would refuse, so no option overrides it.
 func (v *validator) checkInstruction(r *checkedRow) {
-	if violation := scheme.Check(&r.payout); violation != nil {
-		r.objections = append(r.objections, v.newFieldError(&r.row, field(slices.Index(fieldNames[:], violation.Field)), violation.Cause))
+	if violation := v.findViolation(r); violation != nil {
+		r.objections = append(r.objections, violation)
 	}
 	if account.IsIBAN(r.payout.Account) {
 		return

@@ -29,6 +29,8 @@ type Summary struct {
 	withoutAccountCount, withoutBankCount int
 	// conflictLines maps an ID that has rows with different content to the line of the first.
 	conflictLines map[string]int
+	// refusableIDs has the IDs of the payouts that have a checkedRow.refusal.
+	refusableIDs map[string]bool
 }
 
 // total is the number and the sum of the payouts in one currency.

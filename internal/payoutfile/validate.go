@@ -36,12 +36,14 @@ type validator struct {
 	firstRow *checkedRow
 	// previousBank is the executing_bank of the previous valid row.
 	previousBank string
+	// refusableRows wait for the end of the file, since a later row may correct them.
+	refusableRows []checkedRow
 }
 
 // validateRows also returns a summary with an error that concerns only single rows or the control totals.
 func validateRows(ctx context.Context, input io.Reader, options ReadOptions, rows *spool) (*Summary, error) {
 	v := validator{layout: &layout{options: &options, profile: cmp.Or(options.Profile, standardProfile)}, rows: rows}
-	v.summary = Summary{layout: v.layout, totals: map[string]*total{}, conflictLines: map[string]int{}}
+	v.summary = Summary{layout: v.layout, totals: map[string]*total{}, conflictLines: map[string]int{}, refusableIDs: map[string]bool{}}
 	readRow, err := newRowReader(input, v.layout)
 	if err == nil {
 		err = v.readRows(ctx, readRow)
@@ -49,7 +51,10 @@ func validateRows(ctx context.Context, input io.Reader, options ReadOptions, row
 	if !errors.Is(err, io.EOF) {
 		return nil, errors.Join(v.problems.GetError(), err)
 	}
-	if err := v.checkColumns(); err != nil && len(v.columns) > 0 {
+	if err := v.addRefusableRows(); err != nil {
+		return nil, err
+	}
+	if err := v.checkColumns(); err != nil && len(v.columns) > 0 && !v.mayLackColumns() {
 		return nil, v.addDraft(err)
 	}
 	excludesRows, columnObjections := v.findColumnObjections()
@@ -111,13 +116,16 @@ func (v *validator) addRows(chunk []checkedRow) error {
 			return fmt.Errorf("file has more than %d rows; split it", MaxRows)
 		}
 		v.usedPointDefault, v.hasDecimalComma = v.usedPointDefault || r.amounts.usedPointDefault, v.hasDecimalComma || r.amounts.hasDecimalComma
+		v.recoverRequestID(r)
 		isSkipped := v.canSkipRow(r)
 		if v.usedPointDefault && v.hasDecimalComma && (r.amounts.usedPointDefault || r.amounts.hasDecimalComma) {
 			isSkipped = false // The other rows may be misread.
 			r.problems = append(r.problems, v.newFieldError(&r.row, fieldAmount, errors.New("a decimal comma makes the file's amounts of the form 1.234 ambiguous; use one decimal separator")))
 		}
 		v.addSamples(r)
-		if r.problems == nil {
+		if r.problems == nil && r.refusal != nil {
+			v.refusableRows = append(v.refusableRows, *r)
+		} else if r.problems == nil {
 			if err := v.addPayout(r); err != nil {
 				return err
 			}
@@ -132,20 +140,6 @@ func (v *validator) addRows(chunk []checkedRow) error {
 		}
 	}
 	return nil
-}
-
-// canSkipRow reports whether r is for ReadOptions.SkipInvalidRow. It is not if the profile's requirements or an unsigned cell
-// refuse it, since the file may then have another meaning. The totals of a pain.001 file cover all its transactions.
-func (v *validator) canSkipRow(r *checkedRow) bool {
-	if v.options.SkipInvalidRow == nil || v.isInitiation || r.problems == nil || r.message != nil || r.payout.RequestID == "" {
-		return false
-	}
-	for index, expected := range v.profile.columns {
-		if !expected.permitsValue(r.cells[index].value) {
-			return false
-		}
-	}
-	return !slices.ContainsFunc(r.problems, func(problem *RowError) bool { return problem.Field == fieldNames[fieldRequestID] })
 }
 
 // addPayout makes the checks that depend on earlier rows.

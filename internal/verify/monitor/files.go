@@ -49,13 +49,21 @@ type merchantFiles struct {
 
 // getSignedHash returns the hash with which a row is compared, or the zero value without a receipt.
 func (m *merchantFiles) getSignedHash(requestID string) messageHash {
-	if hash, hasOutcome := m.outcomes[requestID]; hasOutcome {
-		return hash
+	hash, hasOutcome := m.outcomes[requestID]
+	if !hasOutcome || hash == partialReceiptHash {
+		// An ID has one message, so an earlier receipt of it says at least as much.
+		return cmp.Or(m.retainedOutcomes[requestID], hash)
 	}
-	return m.retainedOutcomes[requestID]
+	return hash
 }
 
 type messageHash [sha256.Size]byte
+
+// partialReceiptHash stands for a receipt that lacks its instruction, and so matches no row.
+var partialReceiptHash = messageHash{1}
+
+// isComparable reports whether h is that of a whole receipt.
+func (h messageHash) isComparable() bool { return h != messageHash{} && h != partialReceiptHash }
 
 func (c *KeyConfig) hashMessage(message []byte) messageHash {
 	if c.NormalizeMessage != nil {
@@ -204,6 +212,7 @@ func (f *keyFollower) readReceipts(ctx context.Context) error {
 		f.retainOutcomes()
 	}
 	f.files.outcomes = mergeRecords(f.files.outcomes, outcomes, offset == 0 && err == nil)
+	f.recordNewReceipts(outcomes)
 	f.mutex.Unlock()
 	if err == nil {
 		offset = info.Size() - int64(fragmentSize)
@@ -222,7 +231,7 @@ func (f *keyFollower) recordOutcome(line *receiptfile.Line, outcomes map[string]
 		defer f.mutex.Unlock()
 		if line.Receipt.LacksInstruction() {
 			// An ID has one message, so an earlier receipt of it says at least as much.
-			hash = cmp.Or(outcomes[requestID], f.files.getSignedHash(requestID), hash)
+			hash = cmp.Or(outcomes[requestID], f.files.getSignedHash(requestID), partialReceiptHash)
 		}
 		outcomes[requestID] = hash
 		key.addReceipt(line.Receipt.Proof.Index, requestID)

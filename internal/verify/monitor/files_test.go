@@ -34,13 +34,13 @@ func (f *keyFixture) setUpFiles(t *testing.T) (payoutsFile string) {
 	f.key.ReceiptsFile, payoutsFile = filepath.Join(directory, "receipts"), filepath.Join(directory, "payouts")
 	writeFile(t, f.key.ReceiptsFile, string(receipts))
 	writeFile(t, payoutsFile, "pay first,refund second,pay third")
-	f.key.ReadExpected = func(_ context.Context, input io.Reader, visit func(string, [sha256.Size]byte)) error {
+	f.key.ReadExpected = func(_ context.Context, input io.Reader, visit RowVisitor) error {
 		text, err := io.ReadAll(input)
 		if err != nil || !strings.Contains(string(text), "second") {
 			return errors.Join(err, errors.New("invalid row"))
 		}
 		for message := range strings.SplitSeq(string(text), ",") {
-			visit(strings.Fields(message)[1], sha256.Sum256([]byte(message)))
+			visit(strings.Fields(message)[1], sha256.Sum256([]byte(message)), false)
 		}
 		return nil
 	}
@@ -48,9 +48,9 @@ func (f *keyFixture) setUpFiles(t *testing.T) (payoutsFile string) {
 }
 
 // readMessageLines reads a payout file with one message a line, which may be empty.
-func readMessageLines(_ context.Context, input io.Reader, visit func(string, [sha256.Size]byte)) error {
+func readMessageLines(_ context.Context, input io.Reader, visit RowVisitor) error {
 	for message := range strings.Lines(string(assert.RequireValue(io.ReadAll(input)))) {
-		visit(strings.Fields(message)[1], sha256.Sum256([]byte(strings.TrimSpace(message))))
+		visit(strings.Fields(message)[1], sha256.Sum256([]byte(strings.TrimSpace(message))), false)
 	}
 	return nil
 }
@@ -106,7 +106,7 @@ func TestUnchangedFileIsReadAgainAfterError(t *testing.T) {
 		f.key.ExpectedFiles = []string{f.setUpFiles(t)}
 		var hasFailed atomic.Bool
 		readExpected := f.key.ReadExpected
-		f.key.ReadExpected = func(ctx context.Context, input io.Reader, visit func(string, [sha256.Size]byte)) error {
+		f.key.ReadExpected = func(ctx context.Context, input io.Reader, visit RowVisitor) error {
 			if !hasFailed.Swap(true) {
 				return syscall.ENOSPC
 			}
@@ -303,7 +303,7 @@ func TestBlockedReloadRaisesAlertAndDoesNotBlockExit(t *testing.T) {
 	logtest.Simulate(t, func(t *testing.T) {
 		f := newKeyFixture(t)
 		f.key.ExpectedFiles, f.key.MaxLag = []string{f.setUpFiles(t)}, time.Millisecond
-		f.key.ReadExpected = func(context.Context, io.Reader, func(string, [sha256.Size]byte)) error {
+		f.key.ReadExpected = func(context.Context, io.Reader, RowVisitor) error {
 			<-t.Context().Done()
 			return t.Context().Err()
 		}
@@ -401,7 +401,7 @@ func TestHeadsAreFetchedWhileFilesAreRead(t *testing.T) {
 			markHeadsRequested()
 			return body
 		}))
-		f.key.ReadExpected = func(ctx context.Context, input io.Reader, visit func(string, [sha256.Size]byte)) error {
+		f.key.ReadExpected = func(ctx context.Context, input io.Reader, visit RowVisitor) error {
 			if <-headsCtx.Done(); errors.Is(headsCtx.Err(), context.DeadlineExceeded) {
 				t.Error("the monitor requested no heads before it had read the files")
 			}

@@ -3,7 +3,6 @@ package monitor
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -41,8 +40,7 @@ type KeyConfig struct {
 	ReceiptsFile, ExpectedIDsFile string
 	ExpectedFiles                 []string
 	// ReadExpected calls visit with each valid payout of input, the content of one of ExpectedFiles, even if it then fails.
-	// messageHash is the SHA-256 of the result of NormalizeMessage, or InvalidRowHash.
-	ReadExpected func(ctx context.Context, input io.Reader, visit func(requestID string, messageHash [sha256.Size]byte)) error
+	ReadExpected func(ctx context.Context, input io.Reader, visit RowVisitor) error
 	// NormalizeMessage, if set, converts a message to the form in which it is compared.
 	NormalizeMessage func(message []byte) []byte
 	// GracePeriod is how long after an entry's time the files may fail to list it.
@@ -88,8 +86,8 @@ type keyFollower struct {
 	files   merchantFiles
 	savedAt time.Time
 	saveErr error
-	// savedHashes is the content of outcomes.json.
-	savedHashes map[string]messageHash
+	// savedHashes is the content of outcomes.json, and requiredHashes the part of it that the saved keys.json needs.
+	savedHashes, requiredHashes map[string]messageHash
 
 	mutex sync.Mutex // guards the fields below and each keyState but its walkTask
 	state savedKeys
@@ -319,6 +317,10 @@ func (f *keyFollower) addFindings(report *Report, now time.Time) error {
 	}
 	if f.saveErr != nil {
 		report.addAlert(AlertUnverified, "save the state: %v", f.saveErr)
+	}
+	if f.state.mayLackUncompared {
+		report.addAlert(AlertUnverified, "an earlier release kept only %d payouts that awaited their rows, and the rows of older ones are not compared; "+
+			"run custody reconcile --expected over the time before the upgrade, and then restart the monitor", earlierUncomparedLimit)
 	}
 	if f.changesErr != nil {
 		report.addAlert(AlertUnverified, "read the changes of permissions: %v", f.changesErr)

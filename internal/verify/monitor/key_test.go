@@ -170,10 +170,10 @@ func TestReceiptMustHaveTheExpectedMessage(t *testing.T) {
 		view := f.log.Publish()
 		f.Serve(protocol.AllParties, view)
 		f.key.ReceiptsFile, f.key.ExpectedFiles = filepath.Join(t.TempDir(), "receipts"), []string{filepath.Join(t.TempDir(), "payouts")}
-		f.key.ReadExpected = func(_ context.Context, input io.Reader, visit func(string, [sha256.Size]byte)) error {
+		f.key.ReadExpected = func(_ context.Context, input io.Reader, visit RowVisitor) error {
 			text, err := io.ReadAll(input)
 			for message := range strings.SplitSeq(string(text), ",") {
-				visit(strings.Fields(message)[1], sha256.Sum256([]byte(message)))
+				visit(strings.Fields(message)[1], sha256.Sum256([]byte(message)), false)
 			}
 			return err
 		}

@@ -19,6 +19,8 @@ const (
 	keysFileName               = "keys.json"
 	// keysSaveInterval bounds the work that a crash repeats.
 	keysSaveInterval = 10 * time.Second
+	// earlierUncomparedLimit is the length to which the releases without segments cut savedKeys.Uncompared.
+	earlierUncomparedLimit = 100_000
 )
 
 // savedKeys also keeps the keys that the current run does not follow.
@@ -37,6 +39,9 @@ type savedKeys struct {
 	Segments []uint64 `json:"segments,omitempty"`
 	// UnterminatedID is never written. A file of version 2 can have it, and its checksum then covers it.
 	UnterminatedID json.RawMessage `json:"unterminated_id,omitempty"`
+
+	// mayLackUncompared is true for the whole run if the loaded Uncompared had reached earlierUncomparedLimit.
+	mayLackUncompared bool
 }
 
 func (s savedKeys) computeChecksum() string {
@@ -67,7 +72,7 @@ func loadKeys(directory *stateDirectory, policy *receipt.Policy) (savedKeys, err
 		key.IsRuleAssumed = key.IsRuleAssumed || saved.IsMatched
 	}
 	fresh.Keys, fresh.Pending, fresh.Unknown, fresh.Uncompared = saved.Keys, saved.Pending, saved.Unknown, saved.Uncompared
-	fresh.Segments = saved.Segments
+	fresh.Segments, fresh.mayLackUncompared = saved.Segments, saved.Version < keysVersion && len(saved.Uncompared) >= earlierUncomparedLimit
 	return fresh, nil
 }
 
@@ -117,8 +122,9 @@ func (f *keyFollower) saveKeys(directory *stateDirectory) {
 		f.state.Version = keysVersionWithoutSegments
 	}
 	f.state.Checksum = f.state.computeChecksum()
-	err := errors.Join(writeJSON(directory, keysFileName, &f.state), f.saveOutcomes(directory))
+	err := errors.Join(f.saveOutcomes(directory), writeJSON(directory, keysFileName, &f.state))
 	if err == nil {
+		f.requiredHashes = f.files.retainedOutcomes
 		err = f.removeUnusedSegments()
 	}
 	f.saveErr = errors.Join(segmentErr, err)

@@ -12,8 +12,8 @@ import (
 
 // A payout's row can appear after its receipt has left the receipts file. So the monitor retains the
 // message hash of each receipt whose payout is pending, unknown or uncompared. An ID has one message, so
-// no retained hash becomes false, and their file need not be written atomically with keys.json. It is a
-// separate file because the fourth version refuses a keys.json with a field that it lacks.
+// no retained hash becomes false. Their file is written before keys.json, with the hashes for both the old and
+// the new content of that. It is a separate file because the fourth version refuses a keys.json with a field that it lacks.
 
 const (
 	outcomesVersion  = 1
@@ -50,7 +50,7 @@ func (f *keyFollower) loadOutcomes(directory *stateDirectory) error {
 	case saved.LogKey != f.state.LogKey:
 		return fmt.Errorf("%s belongs to another policy: its log key is %s", path, saved.LogKey)
 	}
-	f.files.retainedOutcomes, f.savedHashes = saved.MessageHashes, saved.MessageHashes
+	f.files.retainedOutcomes, f.savedHashes, f.requiredHashes = saved.MessageHashes, saved.MessageHashes, saved.MessageHashes
 	return nil
 }
 
@@ -71,12 +71,25 @@ func (f *keyFollower) retainOutcomes() {
 	f.files.retainedOutcomes = retained
 }
 
+// mergeHashes returns a new map, which prefers the hashes of added unless they are not comparable.
+func mergeHashes(hashes, added map[string]messageHash) map[string]messageHash {
+	merged := make(map[string]messageHash, max(len(hashes), len(added)))
+	maps.Copy(merged, hashes)
+	for requestID, hash := range added {
+		if hash.isComparable() || !merged[requestID].isComparable() {
+			merged[requestID] = hash
+		}
+	}
+	return merged
+}
+
 // saveOutcomes writes only after a change. It requires the mutex.
 func (f *keyFollower) saveOutcomes(directory *stateDirectory) error {
-	if f.retainOutcomes(); maps.Equal(f.files.retainedOutcomes, f.savedHashes) {
+	f.retainOutcomes()
+	if f.requiredHashes = mergeHashes(f.requiredHashes, f.files.retainedOutcomes); maps.Equal(f.requiredHashes, f.savedHashes) {
 		return nil
 	}
-	saved := savedOutcomes{Version: outcomesVersion, LogKey: f.state.LogKey, MessageHashes: f.files.retainedOutcomes}
+	saved := savedOutcomes{Version: outcomesVersion, LogKey: f.state.LogKey, MessageHashes: f.requiredHashes}
 	saved.Checksum = saved.computeChecksum()
 	err := writeJSON(directory, outcomesFileName, &saved)
 	if err == nil {

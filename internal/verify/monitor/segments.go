@@ -45,18 +45,43 @@ type segmentStore struct {
 	// directory has its own write task, because reloadTask writes too. It is nil without a state directory.
 	directory *stateDirectory
 	seed      maphash.Seed
-	// fingerprints has those of the request IDs in each of savedKeys.Segments.
-	fingerprints map[uint64][]uint64
+	// fingerprints has an element for each of savedKeys.Segments.
+	fingerprints map[uint64]segmentFingerprints
+	// newReceipts has the fingerprints of the receipts that no search of the segments has covered. Only reloadTask uses it.
+	newReceipts map[uint64]bool
 	// lastNumber only rises, so no segment replaces one that the saved keys.json lists.
 	lastNumber uint64
 }
 
+// segmentFingerprints has those of the request IDs in a segment, by whether it has a comparable hash for them.
+type segmentFingerprints struct{ withHash, withoutHash []uint64 }
+
 func (s *segmentStore) addFingerprints(segment *savedSegment) {
-	fingerprints := make([]uint64, len(segment.Payouts))
-	for i, payout := range segment.Payouts {
-		fingerprints[i] = maphash.String(s.seed, payout.RequestID)
+	var fingerprints segmentFingerprints
+	for _, payout := range segment.Payouts {
+		list := &fingerprints.withoutHash
+		if segment.MessageHashes[payout.RequestID].isComparable() {
+			list = &fingerprints.withHash
+		}
+		*list = append(*list, maphash.String(s.seed, payout.RequestID))
 	}
 	s.fingerprints[segment.Number], s.lastNumber = fingerprints, max(s.lastNumber, segment.Number)
+}
+
+// recordNewReceipts requires that files.outcomes has outcomes, so that any later segment gets their hashes.
+func (f *keyFollower) recordNewReceipts(outcomes map[string]messageHash) {
+	if len(f.state.Segments) == 0 {
+		return
+	}
+	for requestID, hash := range outcomes {
+		if hash.isComparable() {
+			f.segments.newReceipts[maphash.String(f.segments.seed, requestID)] = true
+		}
+	}
+}
+
+func containsAnyFingerprint(fingerprints []uint64, set map[uint64]bool) bool {
+	return len(set) > 0 && slices.ContainsFunc(fingerprints, func(fingerprint uint64) bool { return set[fingerprint] })
 }
 
 // loadSegments does nothing if directory is nil.
@@ -66,7 +91,7 @@ func (f *keyFollower) loadSegments(directory *stateDirectory) error {
 	}
 	f.segments = segmentStore{
 		directory: &stateDirectory{Directory: directory.Directory, writeTimeout: directory.writeTimeout, replaceFile: directory.replaceFile},
-		seed:      maphash.MakeSeed(), fingerprints: map[uint64][]uint64{},
+		seed:      maphash.MakeSeed(), fingerprints: map[uint64]segmentFingerprints{}, newReceipts: map[uint64]bool{},
 	}
 	for _, number := range f.state.Segments {
 		segment, err := f.readSegment(number)
@@ -120,21 +145,24 @@ func (f *keyFollower) writeSegments() error {
 	return nil
 }
 
-// compareSegments is compareAddedRows for the payouts in segments. It moves each segment with a listed ID back
-// to memory. Only reloadTask calls it, which may read the rows without the mutex, so it releases that for each search.
+// compareSegments is compareAddedRows for the payouts in segments. It moves each segment back to memory that has a listed ID, or
+// lacks the hash of a new receipt. Only reloadTask calls it, which may read the rows without the mutex, so it releases that for each search.
 func (f *keyFollower) compareSegments(ctx context.Context) error {
-	if !f.hasNewRows || len(f.state.Segments) == 0 {
+	if !f.hasNewRows && len(f.segments.newReceipts) == 0 || len(f.state.Segments) == 0 {
 		f.hasNewRows = false
 		return nil
 	}
-	unread := maps.Clone(f.segments.fingerprints)
+	unread, hasNewRows := maps.Clone(f.segments.fingerprints), f.hasNewRows
 	f.mutex.Unlock()
-	isListed := make(map[uint64]bool, len(f.files.expectedMessages))
-	for requestID := range f.files.expectedMessages {
-		isListed[maphash.String(f.segments.seed, requestID)] = true
+	isListed := map[uint64]bool{}
+	if hasNewRows {
+		for requestID := range f.files.expectedMessages {
+			isListed[maphash.String(f.segments.seed, requestID)] = true
+		}
 	}
-	maps.DeleteFunc(unread, func(_ uint64, fingerprints []uint64) bool {
-		return !slices.ContainsFunc(fingerprints, func(fingerprint uint64) bool { return isListed[fingerprint] })
+	maps.DeleteFunc(unread, func(_ uint64, segment segmentFingerprints) bool {
+		return !containsAnyFingerprint(segment.withHash, isListed) && !containsAnyFingerprint(segment.withoutHash, isListed) &&
+			!containsAnyFingerprint(segment.withoutHash, f.segments.newReceipts)
 	})
 	f.mutex.Lock()
 	var failure error
@@ -153,6 +181,7 @@ func (f *keyFollower) compareSegments(ctx context.Context) error {
 	if f.hasNewRows = failure != nil; failure != nil {
 		return fmt.Errorf("compare the rows with earlier payouts: %w", failure)
 	}
+	f.segments.newReceipts = map[uint64]bool{}
 	return nil
 }
 
@@ -160,8 +189,7 @@ func (f *keyFollower) restoreSegment(segment *savedSegment) {
 	f.state.Segments = slices.DeleteFunc(f.state.Segments, func(number uint64) bool { return number == segment.Number })
 	delete(f.segments.fingerprints, segment.Number)
 	f.retainOutcomes()
-	maps.Copy(segment.MessageHashes, f.files.retainedOutcomes)
-	f.files.retainedOutcomes = segment.MessageHashes
+	f.files.retainedOutcomes = mergeHashes(f.files.retainedOutcomes, segment.MessageHashes)
 	// A stricter rule has the chain read again, which may have found these payouts already.
 	tracked := f.listTrackedIDs()
 	f.state.Uncompared = append(f.state.Uncompared, slices.DeleteFunc(segment.Payouts, func(payout *KeyEntry) bool { return tracked[payout.RequestID] })...)
@@ -173,7 +201,7 @@ func (f *keyFollower) removeUnusedSegments() error {
 	files, err := os.ReadDir(f.segments.directory.GetPath("."))
 	for _, file := range files {
 		var number uint64
-		if _, scanErr := fmt.Sscanf(file.Name(), segmentNameFormat, &number); scanErr == nil && file.Name() == fmt.Sprintf(segmentNameFormat, number) && f.segments.fingerprints[number] == nil {
+		if _, scanErr := fmt.Sscanf(file.Name(), segmentNameFormat, &number); scanErr == nil && file.Name() == fmt.Sprintf(segmentNameFormat, number) && !slices.Contains(f.state.Segments, number) {
 			err = errors.Join(err, os.Remove(f.segments.directory.GetPath(file.Name())))
 		}
 	}

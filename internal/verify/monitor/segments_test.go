@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,6 +15,13 @@ import (
 
 // createSegments returns the configuration of a monitor that has read laterCount payouts after those of the fixture. It has only their IDs.
 func createSegments(t *testing.T, laterCount int) (*keyFixture, Config) {
+	f, config := setUpLaterPayouts(t, laterCount)
+	checkReport(t, runOnce(t, f.Cluster, config), nil)
+	return f, config
+}
+
+// setUpLaterPayouts is createSegments without the monitor's run.
+func setUpLaterPayouts(t *testing.T, laterCount int) (*keyFixture, Config) {
 	f := newKeyFixture(t)
 	f.key.ExpectedFiles, f.key.ExpectedIDsFile = []string{f.setUpFiles(t)}, filepath.Join(t.TempDir(), "ids")
 	f.key.ReadExpected = readMessageLines
@@ -25,9 +33,7 @@ func createSegments(t *testing.T, laterCount int) (*keyFixture, Config) {
 	f.Serve(protocol.AllParties, f.log.Publish())
 	writeFile(t, f.key.ExpectedIDsFile, strings.Join(requestIDs, "\n")+"\n")
 	writeFile(t, f.key.ExpectedFiles[0], "")
-	config := Config{Keys: f.key, StateDirectory: t.TempDir(), Client: f.NewClient(testOptions)}
-	checkReport(t, runOnce(t, f.Cluster, config), nil)
-	return f, config
+	return f, Config{Keys: f.key, StateDirectory: t.TempDir(), Client: f.NewClient(testOptions)}
 }
 
 func listSegmentFiles(directory string) []string {
@@ -85,5 +91,73 @@ func TestDamagedOrMissingSegmentStopsTheMonitor(t *testing.T) {
 		assert.RequireNoError(t, os.Remove(path))
 		_, err = New(config)
 		assert.CheckErrorText(t, err, "restore the file")
+	})
+}
+
+func TestSegmentRetainsALateReceipt(t *testing.T) {
+	t.Parallel()
+	logtest.Simulate(t, func(t *testing.T) {
+		f, config := setUpLaterPayouts(t, maxUncomparedPayouts)
+		receipts := string(assert.RequireValue(os.ReadFile(f.key.ReceiptsFile)))
+		for _, content := range []string{"", receipts, receipts, ""} {
+			writeFile(t, f.key.ReceiptsFile, content)
+			checkReport(t, runOnce(t, f.Cluster, config), nil)
+		}
+		if paths := listSegmentFiles(config.StateDirectory); len(paths) != 1 || filepath.Base(paths[0]) != "uncompared-2.json" {
+			t.Errorf("got the segments %q, expected one that was written again once", paths)
+		}
+		writeFile(t, f.key.ExpectedFiles[0], "pay first\nrefund second\n")
+		if report := runOnce(t, f.Cluster, config); report.Key.UnknownCount != 1 || !strings.Contains(report.Alerts[0].Detail, `["second"]`) {
+			t.Errorf("got alerts %+v, expected one for only the payout whose row has another message", report.Alerts)
+		}
+	})
+}
+
+func TestCrashDuringASaveLosesNoHash(t *testing.T) {
+	t.Parallel()
+	logtest.Simulate(t, func(t *testing.T) {
+		// The first row moves the segment to memory, where it then fits.
+		f, config := createSegments(t, maxUncomparedPayouts-2)
+		writeFile(t, f.key.ReceiptsFile, "")
+		m := newTestMonitor(t, f.Cluster, config)
+		var crashedDirectories []string
+		replaceFile := m.directory.replaceFile
+		m.directory.replaceFile = func(path string, data []byte) error {
+			err := replaceFile(path, data)
+			if name := filepath.Base(path); err == nil && (name == keysFileName || name == outcomesFileName) {
+				crashedDirectories = append(crashedDirectories, t.TempDir())
+				err = os.CopyFS(crashedDirectories[len(crashedDirectories)-1], os.DirFS(config.StateDirectory))
+			}
+			return err
+		}
+		writeFile(t, f.key.ExpectedFiles[0], "pay first\n")
+		m.follower.reloadFiles(t.Context())
+		m.follower.saveKeys(m.directory)
+		if len(crashedDirectories) != 2 || len(m.follower.state.Segments) != 0 {
+			t.Fatalf("got %d writes and the segments %v, expected 2 and none", len(crashedDirectories), m.follower.state.Segments)
+		}
+		writeFile(t, f.key.ExpectedFiles[0], "pay first\npay second\n")
+		for _, config.StateDirectory = range crashedDirectories {
+			checkReport(t, runOnce(t, f.Cluster, config), nil)
+		}
+		m.directory.replaceFile = replaceFile
+	})
+}
+
+func TestUpgradedMonitorReportsAFullListOfUncomparedPayouts(t *testing.T) {
+	t.Parallel()
+	logtest.Simulate(t, func(t *testing.T) {
+		f, config := createSegments(t, 0)
+		m := newTestMonitor(t, f.Cluster, config)
+		state := m.follower.state
+		assert.RequireNoError(t, m.Close())
+		for len(state.Uncompared) < earlierUncomparedLimit {
+			state.Uncompared = append(state.Uncompared, &KeyEntry{KeyID: "key-1", RequestID: fmt.Sprint(len(state.Uncompared))})
+		}
+		state.Version = keysVersionWithoutSegments
+		state.Checksum = state.computeChecksum()
+		writeFile(t, filepath.Join(config.StateDirectory, keysFileName), string(assert.RequireValue(json.Marshal(state))))
+		checkReport(t, runOnce(t, f.Cluster, config), nil, AlertUnverified)
+		checkReport(t, runOnce(t, f.Cluster, config), nil)
 	})
 }

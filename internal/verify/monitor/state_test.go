@@ -113,11 +113,11 @@ func TestReleasedStateLoadsWhole(t *testing.T) {
 func TestReleasedStateIsComparedWithAddedPayoutFile(t *testing.T) {
 	config := loadReleasedConfig(t)
 	config.Keys.ExpectedFiles = []string{config.Keys.ReceiptsFile}
-	config.Keys.ReadExpected = func(_ context.Context, input io.Reader, visit func(string, [sha256.Size]byte)) error {
+	config.Keys.ReadExpected = func(_ context.Context, input io.Reader, visit RowVisitor) error {
 		for line := range bytes.Lines(assert.RequireValue(io.ReadAll(input))) {
 			var signed receipt.Receipt
 			assert.RequireNoError(t, json.Unmarshal(line, &signed))
-			visit(signed.RequestID, sha256.Sum256(bytes.Replace(signed.Message, []byte("Thief"), []byte("Example Ltd"), 1)))
+			visit(signed.RequestID, sha256.Sum256(bytes.Replace(signed.Message, []byte("Thief"), []byte("Example Ltd"), 1)), false)
 		}
 		return nil
 	}
