@@ -16,3 +16,5 @@ Before that it still accepts three proofs of another spelling, because a scan fo
 Such a lookup costs each party one signature. [The decision](../signed-answers-for-readers.md) has the alternatives.
 
 **Test.** `TestOldCancellationDoesNotStandForAnotherSpelling`, with two lying parties and with a proxy in front of all seven, and `TestLookupDoesNotCallAUUIDCancelledWhileAnotherSpellingCanBeSigned`.
+
+The script that showed the bug waits for version 5, which `custody dev` now skips. It passed before version 6 existed, and a copy that also accepts version 6 passes.

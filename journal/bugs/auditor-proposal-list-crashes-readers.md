@@ -13,3 +13,5 @@ The same mistake was sought in all 21 routes that a reader requests. One other u
 
 **Test.** `TestNoExtremeNumberCrashesAReader` puts ten extreme values in place of the numbers of each route, at all seven parties, and calls each kind of read. `FuzzResponses` does the same with arbitrary bytes. Both also fail on a wrong result.
 The original reproduction was rerun with `--receipts-only`, which `reconcile` now requires without `--expected`.
+
+The script that showed the bug lacks `--receipts-only` and `--no-other-banks`, which are now required. A copy with both passes.
