@@ -38,6 +38,7 @@ func TestBackfillFromArchivesOfPeersSurvivesKills(t *testing.T) {
 	for _, id := range peers.ListMembers() {
 		c.newStoreCommand(t, id, "init-archive").RequireSuccess(t)
 	}
+	time.Sleep(storage.S3WriteBackDelay)
 	c.waitForReports(t, peers, "an archived segment of blocks", func(report *status.Report) bool { return report.Storage.ArchivedHeight >= storage.SegmentSize-1 })
 	for _, id := range peers.ListMembers() {
 		assert.RequireNoError(t, os.RemoveAll(c.getStorePath(id, "chain/00000000.segment")))

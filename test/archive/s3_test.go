@@ -137,6 +137,7 @@ func (c *s3Cluster) deleteOldData(t testing.TB) {
 	for _, id := range protocol.AllParties.ListMembers() {
 		c.newStoreCommand(t, id, "init-archive").RequireSuccess(t)
 	}
+	time.Sleep(storage.S3WriteBackDelay)
 	c.waitForReports(t, protocol.AllParties, "the first step of the deletion", isArchived)
 	markedAt := time.Now()
 	c.requireRetryAndConflict(t, 100_000, 110_000)
@@ -159,6 +160,7 @@ func (c *s3Cluster) deleteOldData(t testing.TB) {
 		t.Errorf("store free-space has printed %q, expected one segment", output)
 	}
 	c.Cluster = cluster.Start(t, c.options)
+	time.Sleep(storage.S3WriteBackDelay)
 	for _, id := range protocol.AllParties.ListMembers() {
 		cluster.WaitUntil(t, "the second step of the deletion", func() error { return c.checkDeleted(id) })
 	}

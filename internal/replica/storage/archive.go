@@ -28,6 +28,8 @@ type ArchiveOptions struct {
 	LocalRetention time.Duration
 	// BytesPerSecond limits the reads that verify an object, unless it is 0. Bucket limits the uploads.
 	BytesPerSecond uint64
+	// WriteBackDelay is how long Bucket can lose an object whose upload it has confirmed. It is 0 if Bucket syncs each object.
+	WriteBackDelay time.Duration
 }
 
 const (
@@ -97,7 +99,10 @@ type archiveSource struct {
 }
 
 func newArchiveSource(shared *environment, options ArchiveOptions) *archiveSource {
-	return &archiveSource{environment: shared, ArchiveOptions: options, evidence: archiveEvidence{stamps: map[objectID]objectStamp{}}, memory: semaphore.NewWeighted(maxArchiveReadMemory)}
+	return &archiveSource{
+		environment: shared, ArchiveOptions: options, memory: semaphore.NewWeighted(maxArchiveReadMemory),
+		evidence: archiveEvidence{stamps: map[objectID]objectStamp{}, stampTimes: map[objectID]time.Time{}},
+	}
 }
 
 func (a *archiveSource) locateRecord(requested RecordRange) objectID {

@@ -38,6 +38,8 @@ type archiveEvidence struct {
 	// isListed is false from a start, a failed listing or a failed read of `owner` until the next listing.
 	isListed bool
 	stamps   map[objectID]objectStamp
+	// stampTimes has the time at which this process has first verified an object's present version.
+	stampTimes map[objectID]time.Time
 	// unverified has the objects of the catalog that have no stamp, other than the corrupt ones.
 	unverified []objectID
 	// changeCount counts the changes of stamps.
@@ -71,9 +73,16 @@ func (e *archiveEvidence) addStamp(id objectID, stamp objectStamp) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.stamps[id] != stamp {
-		e.stamps[id] = stamp
+		e.stamps[id], e.stampTimes[id] = stamp, time.Now()
 		e.changeCount++
 	}
+}
+
+func (e *archiveEvidence) getStampTime(id objectID) (stampedAt time.Time, found bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	stampedAt, found = e.stampTimes[id]
+	return stampedAt, found
 }
 
 // removeStamp also schedules the object for verifyNextObject if isUnverified is true.

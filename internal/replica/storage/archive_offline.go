@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
+	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -43,13 +45,17 @@ func freeSpace(ctx context.Context, directory string, options Options, sizes lim
 	if err != nil {
 		return 0, err
 	}
+	var walks []*objectWalk
 	for _, child := range children {
 		segment := child.Height/sizes.chainSegmentSize - 1
 		if a.isSegmentRecent(segment) || !a.hasExpired(child.TimestampMS) {
 			break
 		}
-		if err := a.moveChainSegment(segment, child.Parent); err != nil {
-			return deletedCount, fmt.Errorf("segment %d of the chain: %w", segment, err)
+		walks = append(walks, &objectWalk{archiver: a, id: objectID{TableBlocks, segment}, lastDigest: child.Parent})
+	}
+	for index, walk := range walks {
+		if err := a.moveChainSegment(walk, walks[index+1:]); err != nil {
+			return deletedCount, fmt.Errorf("segment %d of the chain: %w", walk.id.Segment, err)
 		}
 		deletedCount++
 	}
@@ -76,9 +82,19 @@ func (a *archiver) listSegmentChildren() (children []*protocol.Block, err error)
 
 // moveChainSegment raises the archived height last, because that needs free space. If a crash
 // comes in between, the next call continues, and a replica fetches the blocks again.
-func (a *archiver) moveChainSegment(segment uint64, lastDigest protocol.Digest) error {
-	if err := a.storeObject(&objectWalk{archiver: a, id: objectID{TableBlocks, segment}, lastDigest: lastDigest}); err != nil {
-		return err
+func (a *archiver) moveChainSegment(walk *objectWalk, later []*objectWalk) error {
+	segment := walk.id.Segment
+	for {
+		isDurable, err := a.verifyBeforeDeletion(walk)
+		if isDurable {
+			break
+		}
+		if err == nil {
+			err = a.waitForWriteBack(walk, later)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	if err := a.confirmArchive(); err != nil {
 		return err
@@ -87,4 +103,26 @@ func (a *archiver) moveChainSegment(segment uint64, lastDigest protocol.Digest) 
 		return err
 	}
 	return a.chain.raiseArchivedHeight((segment+1)*a.limits.chainSegmentSize - 1)
+}
+
+// waitForWriteBack stores the object of walk, and then the later ones until its write-back has ended, so that their delays overlap.
+func (a *archiver) waitForWriteBack(walk *objectWalk, later []*objectWalk) error {
+	storeOnce := func(next *objectWalk) error {
+		if _, isStored := a.evidence.getStampTime(next.id); isStored {
+			return nil
+		}
+		return a.storeObject(next)
+	}
+	if err := storeOnce(walk); err != nil {
+		return err
+	}
+	end := a.getWriteBackEnd(walk.id)
+	for _, next := range later {
+		// A later segment's failure recurs in its own turn, and must not keep this segment on the disk.
+		if !time.Now().Before(end) || storeOnce(next) != nil {
+			break
+		}
+	}
+	a.logger.Info("waiting for the archive's server to write an object to its disk", "object", walk.id.getName(), "remaining", max(time.Until(end), 0).Round(time.Second))
+	return wait.SleepFor(a.ctx, time.Until(end))
 }

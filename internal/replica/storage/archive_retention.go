@@ -46,7 +46,7 @@ func (a *archiver) deleteBlocks() (bool, error) {
 	if !found || !a.canDeleteBlocks(segment) {
 		return false, err
 	}
-	if err := a.storeObject(a.newListedWalk(objectID{TableBlocks, segment})); err != nil {
+	if isDurable, err := a.verifyBeforeDeletion(a.newListedWalk(objectID{TableBlocks, segment})); !isDurable {
 		return false, err
 	}
 	if err := a.confirmArchive(); err != nil {
@@ -152,10 +152,11 @@ func (a *archiver) deleteChunks() (bool, error) {
 	if hasExpired, err := a.haveChunksExpired(segment); !hasExpired {
 		return false, err
 	}
-	for _, step := range []func(segment uint64) error{a.storeChunks, a.summarizeChunks} {
-		if err := step(segment); err != nil {
-			return false, err
-		}
+	if isDurable, err := a.verifyBeforeDeletion(a.newListedWalk(objectID{TableChunks, segment}), a.newListedWalk(objectID{tableIDLists, segment})); !isDurable {
+		return false, err
+	}
+	if err := a.summarizeChunks(segment); err != nil {
+		return false, err
 	}
 	if err := a.confirmArchive(); err != nil {
 		return false, err

@@ -36,6 +36,7 @@ type archiver struct {
 	log       *logStore
 	index     *requestIndex
 	snapshots *snapshotSet
+	createdAt time.Time
 	// endCatalogWait closes catalogChecked.
 	endCatalogWait func()
 
@@ -63,7 +64,7 @@ type archiver struct {
 
 func newArchiver(s *Store, owner Owner) *archiver {
 	return &archiver{
-		archiveSource: s.archive, owner: owner, chain: s.chainStore, log: s.logStore, index: s.requestIndex, snapshots: s.snapshotSet,
+		archiveSource: s.archive, owner: owner, chain: s.chainStore, log: s.logStore, index: s.requestIndex, snapshots: s.snapshotSet, createdAt: time.Now(),
 		throttle: newThrottle(s.ctx, s.archive.BytesPerSecond), endCatalogWait: sync.OnceFunc(func() { close(s.catalogChecked) }),
 	}
 }

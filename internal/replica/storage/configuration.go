@@ -15,6 +15,7 @@ func NewOptions(replica *config.Replica) (options Options, err error) {
 	options.Archive = &ArchiveOptions{Secret: replica.ReplicaKey.Seed(), LocalRetention: archive.LocalRetention, BytesPerSecond: archive.BytesPerSecond}
 	if s3 := archive.S3; s3 != nil {
 		options.Archive.Location = s3.Endpoint.JoinPath(s3.Bucket, s3.Prefix).String()
+		options.Archive.WriteBackDelay = S3WriteBackDelay
 		options.Archive.Bucket, err = bucket.NewS3(bucket.S3Location{
 			Endpoint: s3.Endpoint, Region: s3.Region, Bucket: s3.Bucket, Prefix: s3.Prefix, AccessKeyID: s3.AccessKeyID, SecretAccessKey: s3.SecretAccessKey,
 		}, archive.BytesPerSecond)
