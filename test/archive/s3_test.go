@@ -406,4 +406,16 @@ func (c *s3Cluster) checkRebuiltParty(t testing.TB) {
 	c.requireLookup(t, 510_000)
 	party.Kill()
 	c.newStoreCommand(t, rebuilt, "check", "--policy", c.Manifest.PolicyFile).RequireSuccess(t)
+	c.checkHiddenDamage(t, rebuilt)
+}
+
+// checkHiddenDamage damages what no read of an entry needs, at a party that is stopped.
+func (c *s3Cluster) checkHiddenDamage(t testing.TB, id protocol.PartyID) {
+	path := c.getStorePath(id, "log/tags/00000000.segment")
+	tags := assert.RequireValue(os.ReadFile(path))
+	tags[len(tags)-10] ^= 1
+	assert.RequireNoError(t, os.WriteFile(path, tags, config.SecretMode))
+	c.newStoreCommand(t, id, "check", "--policy", c.Manifest.PolicyFile).RequireFailure(t, "cannot be read from the disk")
+	assert.RequireNoError(t, c.server.Client.RemoveObject(t.Context(), s3server.Bucket, id.String()+"/ids/00000000.segment", minio.RemoveObjectOptions{}))
+	c.newStoreCommand(t, id, "check", "--policy", c.Manifest.PolicyFile).RequireFailure(t, "missing or invalid: ids/00000000.segment")
 }

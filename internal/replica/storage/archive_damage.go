@@ -101,14 +101,19 @@ func (s *Store) CheckArchive(ctx context.Context) (uncheckedCount int, firstDama
 		case ctx.Err() != nil:
 			return uncheckedCount, ctx.Err()
 		case errors.Is(err, errInvalidObject):
-			if saveErr := s.archive.addCorruptObjects([]objectID{id}); firstDamage == nil {
-				firstDamage = errors.Join(err, saveErr)
+			saveErr := s.archive.addCorruptObjects([]objectID{id})
+			// The check of a large archive is often interrupted, so the first damage is published at once.
+			if firstDamage == nil {
+				firstDamage = errors.Join(err, saveErr, s.archiver.unpublishCorruptStamps())
 			}
 		case err != nil:
 			uncheckedCount++
 			s.logger.Warn("cannot check an object of the archive", "object", id.getName(), "error", err)
 			_, _ = s.archiver.identifyArchive() // It sets isUnreachable.
 		}
+	}
+	if firstDamage != nil {
+		firstDamage = errors.Join(firstDamage, s.archiver.unpublishCorruptStamps())
 	}
 	return uncheckedCount, firstDamage
 }

@@ -99,12 +99,10 @@ func (e *archiveEvidence) removeStamp(id objectID, isUnverified bool) {
 	}
 }
 
-// listStamps returns the stamps in ascending order.
 func (e *archiveEvidence) listStamps() (stamps []objectStamp, changeCount uint64) {
 	e.mutex.Lock()
 	stamps, changeCount = slices.Collect(maps.Values(e.stamps)), e.changeCount
 	e.mutex.Unlock()
-	slices.SortFunc(stamps, func(a, b objectStamp) int { return bytes.Compare(a[:], b[:]) })
 	return stamps, changeCount
 }
 
@@ -209,13 +207,41 @@ func (a *archiver) publishStamps() (bool, error) {
 		return false, err
 	}
 	stamps, changeCount := a.evidence.listStamps()
-	body := make([]byte, 0, len(stamps)*stampSize)
-	for _, stamp := range stamps {
-		body = append(body, stamp[:]...)
-	}
-	if err := putBytes(a.ctx, a.Bucket, stampsName, durable.EncodeDocument(stampsFormat, body)); err != nil {
+	if err := a.writeStamps(stamps); err != nil {
 		return false, err
 	}
 	a.hasPublishedStamps, a.publishedChangeCount, a.stampsPublishedAt = true, changeCount, time.Now()
 	return false, nil
+}
+
+// writeStamps sorts stamps, and replaces the object `verified` with them.
+func (a *archiver) writeStamps(stamps []objectStamp) error {
+	slices.SortFunc(stamps, func(a, b objectStamp) int { return bytes.Compare(a[:], b[:]) })
+	body := make([]byte, 0, len(stamps)*stampSize)
+	for _, stamp := range stamps {
+		body = append(body, stamp[:]...)
+	}
+	return putBytes(a.ctx, a.Bucket, stampsName, durable.EncodeDocument(stampsFormat, body))
+}
+
+// unpublishCorruptStamps removes the stamps of the corrupt objects from `verified`. An offline store cannot write the archive's
+// catalog, so only this keeps the damage known after the loss of the disk. Even from an old backup it only causes another read.
+func (a *archiver) unpublishCorruptStamps() error {
+	if _, err := a.identifyArchive(); err != nil {
+		return err
+	}
+	published, err := a.readPublishedStamps()
+	if err != nil {
+		return err
+	}
+	publishedCount, isCorrupt := len(published), makeSet(a.catalog.current.Load().Corrupt)
+	err = a.Bucket.ListObjects(a.ctx, func(name string, info bucket.ObjectInfo) {
+		if id, isValid := parseObjectName(name); isValid && isCorrupt[id] {
+			delete(published, a.computeStamp(id, info.Version))
+		}
+	})
+	if err != nil || len(published) == publishedCount {
+		return err
+	}
+	return a.writeStamps(slices.Collect(maps.Keys(published)))
 }

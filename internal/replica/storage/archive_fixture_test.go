@@ -208,7 +208,14 @@ func (b *testBucket) ReadObject(ctx context.Context, name string, offset, length
 	return b.Bucket.ReadObject(ctx, name, offset, length)
 }
 
-func (b *testBucket) ListObjects(ctx context.Context, visit func(name, version string)) error {
+func (b *testBucket) SyncObject(ctx context.Context, name string) (bucket.ObjectInfo, error) {
+	if bucketFault(b.fault.Load()) == throttlesFault {
+		return bucket.ObjectInfo{}, bucket.ErrInconclusive
+	}
+	return b.Bucket.SyncObject(ctx, name)
+}
+
+func (b *testBucket) ListObjects(ctx context.Context, visit func(name string, info bucket.ObjectInfo)) error {
 	if fault, err := b.startCall(ctx); err != nil || fault == emptyFault {
 		return err
 	}

@@ -5,9 +5,15 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/purlane/custody/internal/replica/storage/bucket"
 )
 
-const listingInterval = 24 * time.Hour
+const (
+	listingInterval = 24 * time.Hour
+	// maxBucketClockSkew is the difference of clocks beyond which S3 refuses a request.
+	maxBucketClockSkew = 15 * time.Minute
+)
 
 // listArchive compares each object of the catalog with its stamp, after each start and then daily.
 func (a *archiver) listArchive() (bool, error) {
@@ -40,11 +46,16 @@ func (a *archiver) getStampedArchiveID() [16]byte {
 	return [16]byte(digest[:])
 }
 
-// isVerifiedWithoutStamp reports whether an earlier release has verified the object at the present location. After a move,
-// such a release recorded the new location at once and scrubbed it later, so the rest of a due or running pass does not count.
-func (a *archiver) isVerifiedWithoutStamp(local *localCatalog, id objectID) bool {
+// isVerifiedWithoutStamp reports whether an earlier release has read the object at the present location. Such a release set ScrubStartMS
+// when it created the catalog or began a pass, but also when it adopted a catalog, and it did not notice a copy at the same URL.
+// So the archive must have been here at that time, and the object must have been uploaded later or read by the pass.
+func (a *archiver) isVerifiedWithoutStamp(local *localCatalog, id objectID, ownerChangedAt, changedAt time.Time) bool {
+	scrubStart := time.UnixMilli(int64(local.ScrubStartMS))
+	if local.ArchiveID != a.archiveID || ownerChangedAt.IsZero() || ownerChangedAt.After(scrubStart) {
+		return false
+	}
 	isScrubbed := id.Table < local.NextScrubbed.Table || id.Table == local.NextScrubbed.Table && id.Segment < local.NextScrubbed.Segment
-	return local.ArchiveID == a.archiveID && local.ScrubStartMS != 0 && (!local.IsScrubbing || isScrubbed)
+	return isScrubbed || changedAt.After(scrubStart.Add(maxBucketClockSkew))
 }
 
 // compareListing takes each object of current as verified, unverified or, if it is absent, corrupt.
@@ -54,13 +65,17 @@ func (a *archiver) compareListing(current *catalog) (ends [tableIDLists + 1]uint
 	if err != nil {
 		return ends, err
 	}
-	listed, hasCatalog := map[objectID]objectStamp{}, false
-	err = a.Bucket.ListObjects(a.ctx, func(name, version string) {
+	listed, changeTimes, hasCatalog := map[objectID]objectStamp{}, map[objectID]time.Time{}, false
+	var ownerChangedAt time.Time
+	err = a.Bucket.ListObjects(a.ctx, func(name string, info bucket.ObjectInfo) {
 		hasCatalog = hasCatalog || name == catalogName
+		if name == archiveOwnerName {
+			ownerChangedAt = info.ChangedAt
+		}
 		if id, isValid := parseObjectName(name); isValid {
 			ends[id.Table] = max(ends[id.Table], id.Segment+1)
 			if current.hasObject(id) {
-				listed[id] = a.computeStamp(id, version)
+				listed[id], changeTimes[id] = a.computeStamp(id, info.Version), info.ChangedAt
 			}
 		}
 	})
@@ -86,7 +101,7 @@ func (a *archiver) compareListing(current *catalog) (ends [tableIDLists + 1]uint
 		case isCorrupt[id]:
 			delete(listed, id)
 		case published[stamp]:
-		case isOwn[stamp] || a.isVerifiedWithoutStamp(&current.Local, id):
+		case isOwn[stamp] || a.isVerifiedWithoutStamp(&current.Local, id, ownerChangedAt, changeTimes[id]):
 			isPublished = false
 		default:
 			delete(listed, id)

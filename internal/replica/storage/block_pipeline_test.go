@@ -8,6 +8,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/purlane/custody/internal/platform/durable/durabletest"
 	"github.com/purlane/custody/internal/protocol"
@@ -143,5 +147,22 @@ func TestPaddedBlockRecordIsRejected(t *testing.T) {
 	for _, padded := range [][]byte{marshalBlock(1024), slices.Concat(honest[:len(honest)-1], skippableFrame)} {
 		_, err := verifyBlockRecord(padded, 7, block.Block.ComputeDigest())
 		assert.CheckErrorText(t, err, "block 7 is padded")
+	}
+}
+
+// A record of version 1 may be as large as its uncompressed envelopes, so this padding is no error.
+func TestPaddingDoesNotCountAsReceivedBytes(t *testing.T) {
+	t.Parallel()
+	envelope := protocol.WrapBody(protocol.KindCeremony, time.UnixMilli(0), make([]byte, 32<<10))
+	block := newEmptyBlock(7).Block
+	block.Envelopes = []protocol.EnvelopeRef{newTestRef(len(envelope))}
+	block.Envelopes[0].Digest = assert.RequireValue(protocol.ParseEnvelope(envelope)).Digest
+	builder := cryptobyte.NewBuilder(nil)
+	addFields(builder, block.Marshal(), nil)
+	builder.AddBytes(assert.RequireValue(zstd.NewWriter(nil)).EncodeAll(envelope, nil))
+	builder.AddBytes(append([]byte{0x50, 0x2a, 0x4d, 0x18, 0, 0x40, 0, 0}, make([]byte, 16<<10)...))
+	sequence := assert.RequireValue(new(chainStore).verifyBlockSequence([][]byte{builder.BytesOrPanic()}, 7))
+	if limit := uint64(len(sequence.ascending[0]) + maxCertificateSize); sequence.receivedBytes > limit {
+		t.Errorf("receivedBytes is %d, expected at most %d", sequence.receivedBytes, limit)
 	}
 }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -9,8 +10,10 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/purlane/custody/internal/protocol/status"
+	"github.com/purlane/custody/internal/replica/storage/bucket"
 	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/suite"
 )
@@ -282,24 +285,47 @@ func TestFailedListingEndsCompleteness(t *testing.T) {
 	s.requireStatus(false, status.ArchiveFailing, status.Gap{})
 }
 
+// redatedBucket lists its objects with other change times.
+type redatedBucket struct {
+	bucket.Bucket
+	ownerChangedAt, objectChangedAt time.Time
+}
+
+func (b redatedBucket) ListObjects(ctx context.Context, visit func(name string, info bucket.ObjectInfo)) error {
+	return b.Bucket.ListObjects(ctx, func(name string, info bucket.ObjectInfo) {
+		if info.ChangedAt = b.objectChangedAt; name == archiveOwnerName {
+			info.ChangedAt = b.ownerChangedAt
+		}
+		visit(name, info)
+	})
+}
+
 // The earlier release has written the catalog with the plain ID of the archive, and no stamps.
 func TestVerificationsOfEarlierReleaseCountAtUnchangedLocation(t *testing.T) {
 	t.Parallel()
 	original := newAgedStore(t, getAgedChain())
 	for name, test := range map[string]struct {
-		edit   func(local *localCatalog)
-		isRead bool
+		// The ages are relative to ScrubStartMS, and negative for a later change.
+		ownerAge, objectAge time.Duration
+		edit                func(local *localCatalog)
+		isRead              bool
 	}{
-		"unchanged":        {func(*localCatalog) {}, false},
-		"another location": {func(local *localCatalog) { local.ArchiveID[0]++ }, true},
-		"scrub is due":     {func(local *localCatalog) { local.ScrubStartMS = 0 }, true},
-		"scrub is running": {func(local *localCatalog) { local.IsScrubbing = true }, true},
+		"uploaded":                       {time.Second, -time.Hour, func(*localCatalog) {}, false},
+		"scrubbed":                       {time.Hour, time.Minute, func(local *localCatalog) { local.NextScrubbed = objectID{tableIDLists, 2} }, false},
+		"another location":               {time.Second, -time.Hour, func(local *localCatalog) { local.ArchiveID[0]++ }, true},
+		"scrub is due":                   {time.Second, -time.Hour, func(local *localCatalog) { local.ScrubStartMS = 0 }, true},
+		"scrub is running":               {time.Hour, time.Minute, func(local *localCatalog) { local.IsScrubbing = true }, true},
+		"adopted":                        {time.Hour, time.Minute, func(*localCatalog) {}, true},
+		"adopted with a skewed clock":    {time.Hour, -time.Minute, func(*localCatalog) {}, true},
+		"copied to the same URL":         {-time.Hour, -time.Hour, func(*localCatalog) {}, true},
+		"scrubbed, and then copied here": {-time.Hour, -time.Hour, func(local *localCatalog) { local.NextScrubbed = objectID{tableIDLists, 2} }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := original.copyStore(t)
+			s, scrubStart := original.copyStore(t), time.Now()
+			s.options.Archive.Bucket = redatedBucket{s.bucket, scrubStart.Add(-test.ownerAge), scrubStart.Add(-test.objectAge)}
 			s.reopen(nil)
 			assert.RequireNoError(t, errors.Join(os.Remove(filepath.Join(s.bucket.directory, stampsName)), s.archiver.changeLocalCatalog(func(local *localCatalog) {
-				local.ArchiveID = original.archiver.archiveID
+				local.ArchiveID, local.ScrubStartMS = original.archiver.archiveID, uint64(scrubStart.UnixMilli())
 				test.edit(local)
 			})))
 			for _, isRead := range []bool{test.isRead, false} {
@@ -361,4 +387,24 @@ func TestThrottledReadIsNoDamage(t *testing.T) {
 	s.bucket.setFault(noFault)
 	s.runArchiver()
 	s.requireStatus(true, status.ArchiveWorking, status.Gap{})
+}
+
+func TestDamageThatCheckFindsOutlivesTheDisk(t *testing.T) {
+	t.Parallel()
+	s, peers := newAgedStore(t, getAgedChain()), newCompletePeers(t, getAgedChain())
+	s.reopen(nil)
+	for _, name := range []string{"00000000.segment", "ids/00000000.segment"} {
+		s.bucket.unreadableNames.Store(name, true)
+	}
+	_, err := s.CheckArchive(t.Context())
+	assert.CheckErrorText(t, err, "00000000.segment")
+	if count := len(assert.RequireValue(s.archiver.readPublishedStamps())); count != 4 {
+		t.Errorf("the archive has %d stamps, expected those of the 4 intact objects", count)
+	}
+	s.rebuildStore(peers.source)
+	s.reopen(peers)
+	waitForCompleteness(t, s.Store, true)
+	if _, isDamaged := s.bucket.unreadableNames.Load("00000000.segment"); isDamaged {
+		t.Error("the rebuilt store is complete with the damaged object")
+	}
 }

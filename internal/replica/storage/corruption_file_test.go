@@ -75,3 +75,14 @@ func TestOfflineCheckSavesCorruptionOfTheIndex(t *testing.T) {
 		t.Errorf("the saved ranges are %x with error %v, expected the index", body, err)
 	}
 }
+
+func TestScrubberSavesCorruptionBeforeItsPosition(t *testing.T) {
+	t.Parallel()
+	_, directory, _ := buildUnscrubbedStore(t)
+	flipBit(t, getSegmentPath(directory, chainDirectory, 0), durable.HeaderSize+12*segmentEnd)
+	// Without peers, nothing else saves the ranges before Close.
+	assert.RequireNoError(t, openTestStore(t, directory).scrubber.scrubRanges(skipThrottling))
+	if body, err := durable.ReadDocument(getCorruptPath(directory), corruptFormat); !bytes.HasPrefix(body, []byte{byte(blockRange)}) {
+		t.Errorf("the saved ranges are %x with error %v, expected a range of blocks", body, err)
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"math"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -96,6 +98,18 @@ func TestSnapshotIsTakenOnlyIfItIsFaster(t *testing.T) {
 		if actual := service.isFarAhead(c.height, c.treeSize, store); actual != c.expected {
 			t.Errorf("isFarAhead is %t for %+v", actual, c)
 		}
+	}
+}
+
+func TestCatchUpMeasuresTheSizeOfItsReplay(t *testing.T) {
+	chain := new(testChain).appendBlocks(identities.Genesis, "genuine", 10, 1, 1)
+	client := startClient(t, identities.Genesis, func(_ protocol.PartyID, conn *transport.Conn) { serveStore(conn, chain) })
+	readChain(t, client, identities.Genesis, chain)
+	expected := float64(len(slices.Concat(slices.Concat(chain.frames...)...)))
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	if actual := client.replaySizes.estimateFrameBytes(0, 10); math.Abs(actual-expected) > expected/100 {
+		t.Errorf("the estimate is %.0f bytes, expected %.0f", actual, expected)
 	}
 }
 

@@ -22,7 +22,9 @@ func markInconclusive(err error) error { return fmt.Errorf("%w: %w", ErrInconclu
 type ObjectInfo struct {
 	// Version changes when the object is written, truncated or replaced.
 	Version string
-	// File is nil unless the object is a file of this machine.
+	// ChangedAt is the time of that change by the server's clock. A copy cannot keep it.
+	ChangedAt time.Time
+	// File is nil unless SyncObject has found that the object is a file of this machine.
 	File fs.FileInfo
 }
 
@@ -37,8 +39,8 @@ type Bucket interface {
 	// SyncObject makes an object durable, whichever program has written it. It can return
 	// ObjectInfo.File together with an error. It fails for an object that the provider is going to delete.
 	SyncObject(ctx context.Context, name string) (ObjectInfo, error)
-	// ListObjects calls visit with the name and ObjectInfo.Version of each object. The calls are serial, and end before it returns.
-	ListObjects(ctx context.Context, visit func(name, version string)) error
+	// ListObjects calls visit with the name and description of each object. The calls are serial, and end before it returns.
+	ListObjects(ctx context.Context, visit func(name string, info ObjectInfo)) error
 }
 
 const (

@@ -35,7 +35,11 @@ func putBytes(ctx context.Context, location bucket.Bucket, name string, content 
 func checkVersions(t *testing.T, location bucket.Bucket, name string) {
 	info := assert.RequireValue(location.SyncObject(t.Context(), name))
 	versions := map[string]string{}
-	assert.RequireNoError(t, location.ListObjects(t.Context(), func(name, version string) { versions[name] = version }))
+	assert.RequireNoError(t, location.ListObjects(t.Context(), func(name string, info bucket.ObjectInfo) {
+		if versions[name] = info.Version; time.Since(info.ChangedAt).Abs() > time.Hour {
+			t.Errorf("%s has changed at %s, expected about now", name, info.ChangedAt)
+		}
+	}))
 	assert.RequireNoError(t, putBytes(t.Context(), location, name, []byte("shorter")))
 	if replaced := assert.RequireValue(location.SyncObject(t.Context(), name)); versions[name] != info.Version || replaced.Version == info.Version {
 		t.Errorf("the version is %q, in the listing %q, and after a write %q", info.Version, versions[name], replaced.Version)
@@ -68,7 +72,7 @@ func checkContract(t *testing.T, location bucket.Bucket, size int64, objectCount
 	if data, err := location.ReadObject(ctx, "log/large", 0, 9); !bytes.Equal(data, content[:9]) {
 		t.Errorf("the object starts with %q after a cancelled upload, with error %v", data, err)
 	}
-	if err := location.ListObjects(cancelled, func(string, string) {}); err == nil {
+	if err := location.ListObjects(cancelled, func(string, bucket.ObjectInfo) {}); err == nil {
 		t.Error("a cancelled listing has succeeded")
 	}
 
@@ -86,7 +90,7 @@ func checkContract(t *testing.T, location bucket.Bucket, size int64, objectCount
 		assert.RequireNoError(t, putBytes(ctx, location, expected[i+1], []byte{1}))
 	}
 	var names []string
-	assert.RequireNoError(t, location.ListObjects(ctx, func(name, _ string) { names = append(names, name) }))
+	assert.RequireNoError(t, location.ListObjects(ctx, func(name string, _ bucket.ObjectInfo) { names = append(names, name) }))
 	if slices.Sort(names); !slices.Equal(names, expected) {
 		t.Errorf("the listing has %d names from %q, expected %d", len(names), names[:min(len(names), 3)], len(expected))
 	}

@@ -140,12 +140,12 @@ func readFile(path string, offset, length int64) ([]byte, error) {
 
 // readFileVersion includes the change time, which no program can carry over to a copy. It omits the
 // inode number, which some network file systems change at each mount.
-func readFileVersion(path string) (string, error) {
+func readFileVersion(path string) (ObjectInfo, error) {
 	var stat unix.Stat_t
 	if err := unix.Stat(path, &stat); err != nil {
-		return "", &fs.PathError{Op: "stat", Path: path, Err: err}
+		return ObjectInfo{}, &fs.PathError{Op: "stat", Path: path, Err: err}
 	}
-	return fmt.Sprint(stat.Size, stat.Mtim.Nano(), stat.Ctim.Nano()), nil
+	return ObjectInfo{Version: fmt.Sprint(stat.Size, stat.Mtim.Nano(), stat.Ctim.Nano()), ChangedAt: time.Unix(stat.Ctim.Unix())}, nil
 }
 
 func (d *directory) SyncObject(ctx context.Context, name string) (ObjectInfo, error) {
@@ -153,8 +153,8 @@ func (d *directory) SyncObject(ctx context.Context, name string) (ObjectInfo, er
 	defer cancel()
 	var info ObjectInfo
 	err := d.runCall(statCtx, func() (err error) {
-		if info.File, err = os.Stat(filepath.Join(d.path, name)); err == nil {
-			info.Version, err = readFileVersion(filepath.Join(d.path, name))
+		if info, err = readFileVersion(filepath.Join(d.path, name)); err == nil {
+			info.File, err = os.Stat(filepath.Join(d.path, name))
 		}
 		return err
 	})
@@ -180,15 +180,15 @@ func (d *directory) syncFile(name string) error {
 	return err
 }
 
-func (d *directory) ListObjects(ctx context.Context, visit func(name, version string)) error {
+func (d *directory) ListObjects(ctx context.Context, visit func(name string, info ObjectInfo)) error {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	return d.listDirectory(ctx, "", visit)
 }
 
-func (d *directory) listDirectory(ctx context.Context, prefix string, visit func(name, version string)) error {
+func (d *directory) listDirectory(ctx context.Context, prefix string, visit func(name string, info ObjectInfo)) error {
 	var files []fs.DirEntry
-	var versions []string
+	var versions []ObjectInfo
 	err := d.runCall(ctx, func() (err error) {
 		files, err = os.ReadDir(filepath.Join(d.path, prefix))
 		for _, file := range files {

@@ -112,9 +112,9 @@ func (b *s3Bucket) SyncObject(ctx context.Context, name string) (info ObjectInfo
 	ctx, cancel := withTransferTimeout(ctx, 0)
 	defer cancel()
 	// The version comes from a listing, because some servers spell the ETag differently in a header.
-	err = b.listPrefix(ctx, name, func(listedName, version string) {
+	err = b.listPrefix(ctx, name, func(listedName string, listed ObjectInfo) {
 		if listedName == name {
-			info.Version = version
+			info = listed
 		}
 	})
 	if err != nil {
@@ -129,18 +129,20 @@ func (b *s3Bucket) SyncObject(ctx context.Context, name string) (info ObjectInfo
 	return info, err
 }
 
-func (b *s3Bucket) ListObjects(ctx context.Context, visit func(name, version string)) error {
+func (b *s3Bucket) ListObjects(ctx context.Context, visit func(name string, info ObjectInfo)) error {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	return b.listPrefix(ctx, "", visit)
 }
 
-func (b *s3Bucket) listPrefix(ctx context.Context, prefix string, visit func(name, version string)) error {
+func (b *s3Bucket) listPrefix(ctx context.Context, prefix string, visit func(name string, info ObjectInfo)) error {
 	for object := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true}) {
 		if object.Err != nil {
 			return b.describeError("list", prefix, object.Err)
 		}
-		visit(strings.TrimPrefix(object.Key, b.prefix), fmt.Sprintf("%d %s %d", object.Size, object.ETag, object.LastModified.Unix()))
+		visit(strings.TrimPrefix(object.Key, b.prefix), ObjectInfo{
+			Version: fmt.Sprintf("%d %s %d", object.Size, object.ETag, object.LastModified.Unix()), ChangedAt: object.LastModified,
+		})
 	}
 	// The iterator ends without an error if it is cancelled between two pages.
 	return b.describeError("list", prefix, ctx.Err())
