@@ -22,8 +22,8 @@ A new version of the catalog would keep the previous release from starting, and 
 
 So the stamps are a separate object of the archive. Each is an HMAC under the catalog's key, so the object needs no encryption, no header that names a location, and no local copy. A stale or copied stamp simply matches nothing.
 
-The previous release recorded no versions. Its verifications count once, at the first listing of an unchanged location, and become stamps. If its scrubber was due or running, the rest of that pass does not count, because the pass may
-have been the check of a move. An archive that was badly copied to the same path under that release is therefore found only by the next scrub.
+The previous release recorded no versions. Its verifications count once, at the first listing of an unchanged location, and become stamps. The first rule for that [trusted adopted and copied archives](bugs/replica-upgrade-trusts-unread-archive.md),
+so it now also compares the objects' change times with the start of the last scrub.
 
 ## Data that nobody has
 
@@ -38,7 +38,7 @@ The parties' alert for an incomplete store keeps firing after an acknowledgement
 - A write to a directory that outlasted its timeout shared its temporary file with the retry. The retry now fails until that write has ended.
 - Entries that were marked for deletion were deleted although `local_retention` had been raised since. The deletion checks their age again.
 - An S3 object with an expiry date no longer counts as stored.
-- A server that confirms an upload before its fsync can lose the object just after the local copy is deleted. No request reveals that, and a delay would only guess at the server's write-back. The manual states the requirement.
+- A server that confirms an upload before its fsync can lose the object just after the local copy is deleted. No request reveals that, so the deletion [waits for the server's write-back](bugs/archive-unsynced-upload-lost.md).
 
 ## The test
 
@@ -48,3 +48,11 @@ exist. At the end it gives the store complete peers, and requires that it become
 The test failed for each of four faults that were put into the code: trusting an object without a stamp, ignoring blocks that the catalog lacks, exempting an unconfigured archive, and not recording what `store check` finds.
 
 A first version read an S3 object's expiry date with `HEAD`. A server without that method then made every object look damaged, so the date now comes from a ranged read.
+
+## Later checks
+
+Eighteen mutations each removed one part of a fix. Seven survived, mostly because a test called the new function directly and not through its caller: the two calls in `store check`, the two measurements of a replay, the count of a
+padded record's bytes, a throttled sync, and the scrubber's save of its damage. Each now has a test.
+
+Seven real parties of `de5420b3` with directories as archives, which had deleted their first segment of blocks, were upgraded, rolled back and upgraded again. Each time they became complete and answered a lookup of an archived message, and no
+segment was rewritten. With all seven archives emptied, `custody status` reported the loss and accepted only its exact value. A party with a wiped disk then reached the same gap, and one restored archive made all seven complete.

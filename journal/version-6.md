@@ -15,8 +15,9 @@ written before any rule was built.
 
 A rule against the halt after five wrong clocks is also planned for this version, and is not built yet.
 
-Two rules were added while the others were built:
+These rules were added while the others were built:
 
+- A submitter with limits replaces no payout of a submitter with wider ones (`replica-limited-submitter-blocks-payout`).
 - `copy-grants` lets the parties copy a replaced submitter's grants (`followup-replace-submitter-too-large`).
 - An envelope counts as at least one position of the snapshot schedule for each 2 KiB. Before, 512 MiB of large messages could follow the last snapshot, and a wiped party had to replay them.
 

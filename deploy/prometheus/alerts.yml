@@ -141,7 +141,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} lacks old data or cannot rely on its archive, so planned work must wait."
-          runbook: a-lost-disk
+          runbook: an-incomplete-store
       - alert: CustodyArchiveFailing
         expr: custody_archive_failing == 1 or custody_archive_damaged_objects > 0
         for: 15m

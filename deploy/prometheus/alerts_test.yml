@@ -102,7 +102,7 @@ tests:
         eval_time: 27m
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
-            exp_annotations: {summary: "a lacks old data or cannot rely on its archive, so planned work must wait.", runbook: a-lost-disk}
+            exp_annotations: {summary: "a lacks old data or cannot rely on its archive, so planned work must wait.", runbook: an-incomplete-store}
   - interval: 1m
     input_series:
       - {series: 'custody_voting{instance="a"}', values: 0x50}

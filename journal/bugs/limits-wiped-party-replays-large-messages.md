@@ -14,4 +14,4 @@ The blocks after the newest snapshot are still replayed. Under block version 5, 
 
 The party of the first case now counted after 3.5 s (one run).
 
-**Test.** `TestSnapshotIsTakenOnlyIfItIsFaster`.
+**Test.** `TestSnapshotIsTakenOnlyIfItIsFaster` and `TestCatchUpMeasuresTheSizeOfItsReplay`.

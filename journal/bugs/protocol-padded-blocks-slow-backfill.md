@@ -10,4 +10,4 @@ Status: fixed. Rank 2.
 
 **Fix.** A record is false if its certificate exceeds 512 bytes, or if it is larger than its header and uncompressed envelopes explain. The second bound covers the skippable frames of the old record format. The sender is logged and ranks last. The size of the next requests follows the canonical encoding of the received blocks.
 
-**Test.** `TestPaddedBlockRecordIsRejected`.
+**Test.** `TestPaddedBlockRecordIsRejected` and `TestPaddingDoesNotCountAsReceivedBytes`.

@@ -10,4 +10,4 @@ Status: fixed. Rank 2.
 
 **Fix.** The check verifies the tags and kept chunks, and at its end fails if any read has found a damaged range.
 
-**Test.** `TestCheckFindsLocalDamageThatArchiveHides`.
+**Test.** `TestCheckFindsLocalDamageThatArchiveHides`, and the last step of `TestOldDataInS3` for the command.

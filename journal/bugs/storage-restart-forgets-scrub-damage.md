@@ -10,4 +10,4 @@ Status: fixed. Rank 1.
 
 **Fix.** The channel is gone. Whoever finds a damaged object writes it to the catalog before it continues, which costs that one read an fsync. The scrubber of the local files likewise saves damage before its position. A moved archive no longer depends on the scrubber: [completeness is computed from evidence](../completeness-from-evidence.md).
 
-**Test.** `TestDamageIsDurableWhenItIsFound`.
+**Test.** `TestDamageIsDurableWhenItIsFound`, and `TestScrubberSavesCorruptionBeforeItsPosition` for the disk.

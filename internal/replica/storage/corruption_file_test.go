@@ -78,7 +78,7 @@ func TestOfflineCheckSavesCorruptionOfTheIndex(t *testing.T) {
 
 func TestScrubberSavesCorruptionBeforeItsPosition(t *testing.T) {
 	t.Parallel()
-	_, directory, _ := buildUnscrubbedStore(t)
+	directory := newTestChain(1, 12).buildStore(t, 12)
 	flipBit(t, getSegmentPath(directory, chainDirectory, 0), durable.HeaderSize+12*segmentEnd)
 	// Without peers, nothing else saves the ranges before Close.
 	assert.RequireNoError(t, openTestStore(t, directory).scrubber.scrubRanges(skipThrottling))
