@@ -28,7 +28,7 @@ so it now also compares the objects' change times with the start of the last scr
 ## Data that nobody has
 
 Without the exemption, a cluster that has discarded old blocks could never start planned work. A setting in `replica.toml` that waives those blocks was rejected: it would be another flag that makes `complete` true without
-evidence, and would stay after the loss had grown. Each party instead reports its gap, and `custody status` accepts an acknowledgement only while all seven report exactly that gap. A party without its `[archive]` table reports
+evidence, and would stay after the loss had grown. Each party instead reports its gap, and `custody status` accepts an acknowledgement only while all seven report that gap. A party without an archive can hold the end of a truncated segment, which no archive can, so its gap counts as the whole segment. A party without its `[archive]` table reports
 none, because its archive may still exist.
 
 The parties' alert for an incomplete store keeps firing after an acknowledgement. A local range that is damaged at all seven parties is reported as damage, not as a loss.

@@ -37,13 +37,25 @@ func (c *Cluster) describePlannedWork(acknowledgedLoss string) string {
 }
 
 // findLoss returns the gap that all parties report. If their gaps differ, one holds data that another can still fetch.
+// The exception is the surviving end of a segment of blocks: a disk can hold that, but an archive holds only whole segments.
 func (c *Cluster) findLoss() (loss status.Gap, isLost bool) {
 	for _, party := range c {
-		if party.Report == nil || party.Report.Storage.Gap != c[0].Report.Storage.Gap {
+		if party.Report == nil {
+			return loss, false
+		}
+		if gap := party.Report.Storage.Gap; gap.Height >= loss.Height {
+			loss = gap
+		}
+	}
+	for _, party := range c {
+		gap := party.Report.Storage.Gap
+		if gap.Height > 0 && (gap.Height/status.SegmentSize+1)*status.SegmentSize-1 == loss.Height {
+			gap.Height = loss.Height
+		}
+		if gap != loss {
 			return loss, false
 		}
 	}
-	loss = c[0].Report.Storage.Gap
 	return loss, loss != status.Gap{}
 }
 

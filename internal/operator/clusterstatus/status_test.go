@@ -153,13 +153,15 @@ func TestOnlyLossAtAllPartiesCanBeAcknowledged(t *testing.T) {
 		acknowledgedLoss     string
 		hasHint, isPermitted bool
 	}{
-		"no acknowledgement":       {func(*status.Report) {}, "", true, false},
-		"acknowledged":             {func(*status.Report) {}, "65535/0", false, true},
-		"another loss":             {func(*status.Report) {}, "131071/0", true, false},
-		"a party has the blocks":   {func(last *status.Report) { last.Complete, last.Storage.Gap = true, status.Gap{} }, "65535/0", false, false},
-		"a party lacks more":       {func(last *status.Report) { last.Storage.Gap.Height++ }, "65535/0", false, false},
-		"a party is verifying":     {func(last *status.Report) { last.Storage.Gap = status.Gap{} }, "65535/0", false, false},
-		"a party has not rejoined": {func(last *status.Report) { last.Recovery = "abstaining" }, "65535/0", false, false},
+		"no acknowledgement":          {func(*status.Report) {}, "", true, false},
+		"acknowledged":                {func(*status.Report) {}, "65535/0", false, true},
+		"another loss":                {func(*status.Report) {}, "131071/0", true, false},
+		"a party has the blocks":      {func(last *status.Report) { last.Complete, last.Storage.Gap = true, status.Gap{} }, "65535/0", false, false},
+		"a party lacks more":          {func(last *status.Report) { last.Storage.Gap.Height++ }, "65535/0", false, false},
+		"a party has a segment's end": {func(last *status.Report) { last.Storage.Gap.Height = 30000 }, "65535/0", false, true},
+		"a party lacks entries":       {func(last *status.Report) { last.Storage.Gap.EntryCount = 1 << 20 }, "65535/0", false, false},
+		"a party is verifying":        {func(last *status.Report) { last.Storage.Gap = status.Gap{} }, "65535/0", false, false},
+		"a party has not rejoined":    {func(last *status.Report) { last.Recovery = "abstaining" }, "65535/0", false, false},
 	} {
 		cluster := newRejoinedCluster(status.Storage{Gap: status.Gap{Height: 65535}})
 		test.edit(cluster[protocol.PartyCount-1].Report)

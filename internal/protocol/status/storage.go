@@ -28,6 +28,9 @@ type Storage struct {
 	CapacityBytes uint64 `json:"-"`
 }
 
+// SegmentSize is the number of records in a file of a store, and in an object of its archive.
+const SegmentSize = 1 << 16
+
 // Gap bounds the old data of which a party has no verified copy. The party holds all later data.
 type Gap struct {
 	// Height is that of the highest such block, or 0. For an archive it is the end of that block's segment.

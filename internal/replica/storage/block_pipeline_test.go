@@ -1,8 +1,11 @@
 package storage
 
 import (
+	"bytes"
 	"context"
+	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -153,7 +156,11 @@ func TestPaddedBlockRecordIsRejected(t *testing.T) {
 // A record of version 1 may be as large as its uncompressed envelopes, so this padding is no error.
 func TestPaddingDoesNotCountAsReceivedBytes(t *testing.T) {
 	t.Parallel()
-	envelope := protocol.WrapBody(protocol.KindCeremony, time.UnixMilli(0), make([]byte, 32<<10))
+	requests := protocol.NewEnvelopeBuilder("backend")
+	for number := range 32 {
+		requests.AddRequest(fmt.Sprint(number), "key", bytes.Repeat([]byte{'m'}, 1024))
+	}
+	envelope := requests.Sign(protocol.Digest{}, time.UnixMilli(0), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
 	block := newEmptyBlock(7).Block
 	block.Envelopes = []protocol.EnvelopeRef{newTestRef(len(envelope))}
 	block.Envelopes[0].Digest = assert.RequireValue(protocol.ParseEnvelope(envelope)).Digest

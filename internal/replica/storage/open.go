@@ -15,11 +15,12 @@ import (
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/matches"
+	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/internal/replica/storage/idindex"
 )
 
 // SegmentSize is the number of records in one file of a table. It is part of the stored format.
-const SegmentSize = 1 << 16
+const SegmentSize = status.SegmentSize
 
 // limits are the sizes and intervals of a store, which tests lower.
 type limits struct {
