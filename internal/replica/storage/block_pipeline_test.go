@@ -1,9 +1,9 @@
 package storage
 
 import (
-	"bytes"
 	"context"
 	"crypto/ed25519"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -157,8 +157,8 @@ func TestPaddedBlockRecordIsRejected(t *testing.T) {
 func TestPaddingDoesNotCountAsReceivedBytes(t *testing.T) {
 	t.Parallel()
 	requests := protocol.NewEnvelopeBuilder("backend")
-	for number := range 32 {
-		requests.AddRequest(fmt.Sprint(number), "key", bytes.Repeat([]byte{'m'}, 1024))
+	for number := range 500 {
+		requests.AddRequest(fmt.Sprint("a-long-request-id-", number), "key", []byte("message"))
 	}
 	envelope := requests.Sign(protocol.Digest{}, time.UnixMilli(0), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
 	block := newEmptyBlock(7).Block
@@ -166,10 +166,11 @@ func TestPaddingDoesNotCountAsReceivedBytes(t *testing.T) {
 	block.Envelopes[0].Digest = assert.RequireValue(protocol.ParseEnvelope(envelope)).Digest
 	builder := cryptobyte.NewBuilder(nil)
 	addFields(builder, block.Marshal(), nil)
-	builder.AddBytes(assert.RequireValue(zstd.NewWriter(nil)).EncodeAll(envelope, nil))
-	builder.AddBytes(append([]byte{0x50, 0x2a, 0x4d, 0x18, 0, 0x40, 0, 0}, make([]byte, 16<<10)...))
-	sequence := assert.RequireValue(new(chainStore).verifyBlockSequence([][]byte{builder.BytesOrPanic()}, 7))
-	if limit := uint64(len(sequence.ascending[0]) + maxCertificateSize); sequence.receivedBytes > limit {
-		t.Errorf("receivedBytes is %d, expected at most %d", sequence.receivedBytes, limit)
+	compressed := assert.RequireValue(zstd.NewWriter(nil)).EncodeAll(envelope, nil)
+	padding := make([]byte, len(envelope)-len(compressed))
+	record := slices.Concat(builder.BytesOrPanic(), compressed, binary.LittleEndian.AppendUint32([]byte{0x50, 0x2a, 0x4d, 0x18}, uint32(len(padding))), padding)
+	sequence := assert.RequireValue(new(chainStore).verifyBlockSequence([][]byte{record}, 7))
+	if sequence.receivedBytes > uint64(len(record)/2) {
+		t.Errorf("receivedBytes is %d, expected less than half of the record's %d", sequence.receivedBytes, len(record))
 	}
 }

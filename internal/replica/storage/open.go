@@ -14,8 +14,8 @@ import (
 
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/replica/matches"
 	"github.com/purlane/custody/internal/protocol/status"
+	"github.com/purlane/custody/internal/replica/matches"
 	"github.com/purlane/custody/internal/replica/storage/idindex"
 )
 
