@@ -81,6 +81,8 @@ func TestClientsWithFaultyGateways(t *testing.T) {
 			"failover": checkFailover, "stalled response": checkStalledResponse, "slow response": checkSlowResponse, "oversized response": checkOversizedResponse,
 			"early closing": checkEarlyClosing, "concurrent halves": checkConcurrentHalves, "unencodable request": checkUnencodableRequest,
 			"slow retries": checkSlowRetries, "documented errors": checkDocumentedErrors, "repeated type": checkRepeatedType,
+			"refusals beside stalled gateway": checkRefusalsBesideStalledGateway, "recovered gateway": checkRecoveredGateway,
+			"failed lookup": checkFailedLookup, "invalid body": checkInvalidBody,
 		} {
 			group.Go(func() { t.Run(name, func(t *testing.T) { check(t, client) }) })
 		}
@@ -104,6 +106,51 @@ func checkStalledResponse(t *testing.T, client driver) {
 		fmt.Fprint(response, formatRefusal("read_past_timeout"))
 	})
 	checkReceipts(t, client, newMessageScript(1, "m", stalled, startBatchServer(t, writeReceipts)))
+}
+
+// checkRefusalsBesideStalledGateway has the healthy gateway refuse one call just after the other's timeout, and one later.
+// A third request starts while the second one waits for its retry.
+func checkRefusalsBesideStalledGateway(t *testing.T, client driver) {
+	var stalledCallCount, healthyCallCount atomic.Int64
+	stalled := startBatchServer(t, func(response http.ResponseWriter, _ []payoutFields) {
+		stalledCallCount.Add(1)
+		writeSpaces(response, 1, 60)
+	})
+	healthy := startBatchServer(t, func(response http.ResponseWriter, requests []payoutFields) {
+		if number := healthyCallCount.Add(1); number == 1 || number == 3 {
+			response.Header().Set("Retry-After", "2")
+			response.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		writeReceipts(response, requests)
+	})
+	input := newMessageScript(3, "m", stalled, healthy)
+	input.Calls[1].AwaitsEarlierCalls, input.Calls[2].Delay = true, 1
+	checkReceipts(t, client, input)
+	if count := stalledCallCount.Load(); count > 1 {
+		t.Errorf("the stalled gateway got %d calls, expected only the first", count)
+	}
+}
+
+// checkRecoveredGateway expects a request to return to a gateway that has stalled once, since the other one keeps failing.
+func checkRecoveredGateway(t *testing.T, client driver) {
+	var hasStalled atomic.Bool
+	recovering := startBatchServer(t, func(response http.ResponseWriter, requests []payoutFields) {
+		if hasStalled.Swap(true) {
+			writeReceipts(response, requests)
+		} else {
+			writeSpaces(response, 1, 60)
+		}
+	})
+	checkReceipts(t, client, newMessageScript(1, "m", recovering, startScriptedGateway(t, "503 unavailable").url))
+}
+
+// checkFailedLookup expects a new request at the first gateway, after a lookup has failed there and been refused by the second.
+func checkFailedLookup(t *testing.T, client driver) {
+	first, second := startScriptedGateway(t, "503 unavailable", formatRefusal("limit_exceeded")), startScriptedGateway(t, "404 not_found")
+	input := newMessageScript(2, "m", first.url, second.url)
+	input.Calls[0].Method, input.Calls[1].AwaitsEarlierCalls = "get_receipt", true
+	checkOutcomes(t, client.runScript(t, input), "not_found", "limit_exceeded")
 }
 
 func checkSlowResponse(t *testing.T, client driver) {
@@ -163,6 +210,34 @@ func checkConcurrentHalves(t *testing.T, client driver) {
 			fmt.Fprint(response, formatRefusal("sent_in_sequence"))
 		}
 	})))
+}
+
+// checkInvalidBody answers 400 to each body with one of the requests. Only that request may fail.
+func checkInvalidBody(t *testing.T, client driver) {
+	const requestCount, invalidIndex = 64, 41
+	var refusedBatchCount atomic.Int64
+	input := newMessageScript(requestCount, "m", startBatchServer(t, func(response http.ResponseWriter, requests []payoutFields) {
+		if !slices.ContainsFunc(requests, func(request payoutFields) bool { return request["request_id"] == fmt.Sprint("id-", invalidIndex) }) {
+			if requests[0]["request_id"] == "id-0" {
+				time.Sleep(2 * time.Second) // The other requests queue meanwhile, and share the next batch.
+			}
+			writeReceipts(response, requests)
+			return
+		}
+		if len(requests) > 1 {
+			refusedBatchCount.Add(1)
+		}
+		response.Header().Set("Content-Type", "application/problem+json")
+		response.WriteHeader(http.StatusBadRequest)
+		fmt.Fprint(response, `{"code":"invalid_request","detail":"scripted"}`)
+	}))
+	input.MaxConcurrentCalls = 1
+	expected := slices.Repeat([]string{hasReceipt}, requestCount)
+	expected[invalidIndex] = "invalid_request: scripted"
+	checkOutcomes(t, client.runScript(t, input), expected...)
+	if count := refusedBatchCount.Load(); count < 1 || count > 6 {
+		t.Errorf("the gateway refused %d batches, expected 1 to 6 from halving %d requests", count, requestCount)
+	}
 }
 
 func checkUnencodableRequest(t *testing.T, client driver) {

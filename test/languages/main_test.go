@@ -42,6 +42,8 @@ type call struct {
 	Payout    json.RawMessage `json:"payout"`
 	// Delay is the number of seconds that the driver waits before this call.
 	Delay float64 `json:"delay"`
+	// AwaitsEarlierCalls makes the driver wait for the outcomes of all earlier calls first.
+	AwaitsEarlierCalls bool `json:"awaits_earlier_calls"`
 }
 
 // outcome has a value or a code.

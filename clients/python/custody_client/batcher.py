@@ -23,17 +23,29 @@ MIN_BACKOFF, MAX_BACKOFF = 1.0, 4.0
 MAX_BATCH_LENGTH = 4 << 20
 # A larger body is halved after an unknown outcome, since a proxy's early 413 can be lost with the connection.
 MAX_REPEATED_LENGTH = 512 << 10
+# A call that fails after this many seconds marks its gateway as stalled. A retry prefers the other gateways for as long.
+STALL_DURATION = 8.0
 
 Result = TypeVar("Result")
 
 
 @dataclass
 class Gateways:
-    """Is shared by the batchers of a client, without a lock, since any preferred_index is valid."""
+    """Is shared by the batchers of a client, without a lock, since any state is valid."""
 
     count: int
     # The gateway of first attempts.
     preferred_index: int = 0
+    # The gateways whose latest call has failed after STALL_DURATION or longer.
+    stalled_indexes: set[int] = field(default_factory=set)
+
+    def list_indexes(self, first_index: int) -> list[int]:
+        return [(first_index + offset) % self.count for offset in range(self.count)]
+
+    def advance_preferred_index(self, failed_index: int) -> None:
+        """Skips the stalled gateways. If only those remain, a retry must succeed at one of them first."""
+        if self.preferred_index == failed_index:
+            self.preferred_index = next((index for index in self.list_indexes(failed_index + 1) if index not in self.stalled_indexes), failed_index)
 
 
 @dataclass(frozen=True)
@@ -59,6 +71,8 @@ class PendingRequest(Generic[Result]):
     gateway_index: int | None = None
     # The earliest time of another attempt, for each gateway that has failed this request.
     retry_times: dict[int, float] = field(default_factory=dict)
+    # A gateway that is not stalled goes first if the request may try it before this time.
+    fallback_time: float = 0
     backoff: float = MIN_BACKOFF
     # Is true after an attempt whose outcome is unknown.
     may_be_logged: bool = False
@@ -175,8 +189,14 @@ class Batcher(Generic[Result]):
         gateway_index = gateways.preferred_index if batch[0].gateway_index is None else batch[0].gateway_index
         try:
             results = self._send_batch(gateway_index, [request.text for request in batch])
+            gateways.stalled_indexes.discard(gateway_index)
         except Exception as cause:  # noqa: BLE001 - Each future must get an outcome.
             error = cause if isinstance(cause, CustodyError) else CustodyError("unavailable", repr(cause))
+            is_stalled = error.is_retryable and time.monotonic() - now >= STALL_DURATION
+            if is_stalled:
+                gateways.stalled_indexes.add(gateway_index)
+            else:
+                gateways.stalled_indexes.discard(gateway_index)
             # One request may make the whole body too large or invalid, and must not fail the others.
             is_body_refused = len(batch) > 1 and error.code in ("too_large", "invalid_request")
             if is_body_refused or (error.code == "unavailable" and sum(len(request.text) for request in batch) > MAX_REPEATED_LENGTH):
@@ -186,8 +206,9 @@ class Batcher(Generic[Result]):
                 for request in batch:
                     self._enqueue_request(request)
                 return
-            if error.is_retryable and gateways.preferred_index == gateway_index:
-                gateways.preferred_index = (gateway_index + 1) % gateways.count
+            # The ID of a lookup may be the cause of its failure.
+            if is_stalled or (error.is_retryable and self._can_log):
+                gateways.advance_preferred_index(gateway_index)
             results = [error] * len(batch)
         self._settle_batch(batch, gateway_index, results)
 
@@ -213,10 +234,17 @@ class Batcher(Generic[Result]):
     def _retry_request(self, request: PendingRequest[Result], error: CustodyError, failed_index: int, retry_time: float) -> None:
         """retry_time binds only the gateway that has failed. The request goes to the gateway that it may try first."""
         request.may_be_logged |= self._can_log and error.code == "unavailable"
+        now, gateways = time.monotonic(), self._options.gateways
+        if not request.retry_times or failed_index in gateways.stalled_indexes:
+            request.fallback_time = now + min(STALL_DURATION, (request.deadline - now) / 2)
         request.retry_times[failed_index] = retry_time
-        count = self._options.gateways.count
-        request.gateway_index = min(((failed_index + offset) % count for offset in range(count)), key=lambda index: request.retry_times.get(index, -math.inf))
-        request.due_time = max(time.monotonic(), request.retry_times.get(request.gateway_index, -math.inf))
+
+        def rank_gateway(index: int) -> tuple[float, float]:
+            earliest_time = request.retry_times.get(index, -math.inf)
+            return max(earliest_time, request.fallback_time) if index in gateways.stalled_indexes else earliest_time, earliest_time
+
+        request.gateway_index = min(gateways.list_indexes(failed_index), key=rank_gateway)
+        request.due_time = max(now, request.retry_times.get(request.gateway_index, -math.inf))
         if not error.is_retryable or request.due_time >= request.deadline:
             self._reject_request(request, error)
             return

@@ -7,12 +7,27 @@ const maxBatchLength = 4 << 20;
 const maxRepeatedLength = 512 << 10;
 /** The number of answers that one worker checks at a time. Thousands would keep the event loop from reading responses. */
 const maxConcurrentChecks = 16;
+/** A call that fails after this time marks its gateway as stalled. A retry prefers the other gateways for as long. */
+const stallDurationMS = 8000;
 
 /** Is shared by the batchers of a client. */
-export interface Gateways {
-  readonly count: number;
+export class Gateways {
   /** The gateway of first attempts. */
-  preferredIndex: number;
+  preferredIndex = 0;
+  /** The gateways whose latest call has failed after stallDurationMS or longer. */
+  readonly stalledIndexes = new Set<number>();
+
+  constructor(private readonly count: number) {}
+
+  listIndexes(firstIndex: number): number[] {
+    return Array.from({ length: this.count }, (_, offset) => (firstIndex + offset) % this.count);
+  }
+
+  /** Skips the stalled gateways. If only those remain, a retry must succeed at one of them first. */
+  advancePreferredIndex(failedIndex: number): void {
+    if (this.preferredIndex !== failedIndex) return;
+    this.preferredIndex = this.listIndexes(failedIndex + 1).find((index) => !this.stalledIndexes.has(index)) ?? failedIndex;
+  }
 }
 
 export interface BatcherOptions {
@@ -39,6 +54,8 @@ interface PendingRequest<Result> {
   gatewayIndex?: number;
   /** The earliest time of another attempt, at the index of each gateway that has failed this request. */
   retryTimes: number[];
+  /** A gateway that is not stalled goes first if the request may try it before this time. */
+  fallbackTime: number;
   backoffMS: number;
   /** Is true after an attempt whose outcome is unknown. */
   mayBeLogged: boolean;
@@ -78,7 +95,7 @@ export class Batcher<Result> {
     this.pendingCount++;
     try {
       return await new Promise<Result>((resolve, reject) => {
-        this.enqueueRequest({ text, dueTime, deadline: dueTime + retryTimeoutMS, maxBatchSize, retryTimes: [], backoffMS: minBackoffMS, mayBeLogged: false, checkAnswer, resolve, reject });
+        this.enqueueRequest({ text, dueTime, deadline: dueTime + retryTimeoutMS, maxBatchSize, retryTimes: [], fallbackTime: 0, backoffMS: minBackoffMS, mayBeLogged: false, checkAnswer, resolve, reject });
       });
     } finally {
       this.pendingCount--;
@@ -147,8 +164,12 @@ export class Batcher<Result> {
     let results: (Result | CustodyError)[];
     try {
       results = await this.sendBatch(gatewayIndex, batch.map(({ text }) => text));
+      gateways.stalledIndexes.delete(gatewayIndex);
     } catch (cause) {
       const error = cause instanceof CustodyError ? cause : new CustodyError("unavailable", String(cause));
+      const isStalled = error.isRetryable && performance.now() - now >= stallDurationMS;
+      if (isStalled) gateways.stalledIndexes.add(gatewayIndex);
+      else gateways.stalledIndexes.delete(gatewayIndex);
       // One request may make the whole body too large or invalid, and must not fail the others.
       const isBodyRefused = batch.length > 1 && ["too_large", "invalid_request"].includes(error.code);
       if (isBodyRefused || (error.code === "unavailable" && batch.reduce((length, { text }) => length + text.length, 0) > maxRepeatedLength)) {
@@ -158,7 +179,8 @@ export class Batcher<Result> {
         this.getQueue(batch[0]?.gatewayIndex).unshift(...batch);
         return this.scheduleWorkers();
       }
-      if (error.isRetryable && gateways.preferredIndex === gatewayIndex) gateways.preferredIndex = (gatewayIndex + 1) % gateways.count;
+      // The ID of a lookup may be the cause of its failure.
+      if (isStalled || (error.isRetryable && this.canLog)) gateways.advancePreferredIndex(gatewayIndex);
       results = batch.map(() => error);
     }
     await this.settleBatch(batch, gatewayIndex, results);
@@ -196,11 +218,18 @@ export class Batcher<Result> {
   /** Selects the gateway that request may try first, or rejects it and returns false. retryTime binds only the gateway that has failed. */
   private planRetry(request: PendingRequest<Result>, error: CustodyError, failedIndex: number, retryTime: number): boolean {
     request.mayBeLogged ||= this.canLog && error.code === "unavailable";
+    const now = performance.now(), { gateways } = this.options;
+    if (request.retryTimes.length === 0 || gateways.stalledIndexes.has(failedIndex)) {
+      request.fallbackTime = now + Math.min(stallDurationMS, (request.deadline - now) / 2);
+    }
     request.retryTimes[failedIndex] = retryTime;
-    const { count } = this.options.gateways, getRetryTime = (index: number) => request.retryTimes[index] ?? -Infinity;
-    request.gatewayIndex = Array.from({ length: count }, (_, offset) => (failedIndex + offset) % count)
-      .reduce((earliest, index) => (getRetryTime(index) < getRetryTime(earliest) ? index : earliest));
-    request.dueTime = Math.max(performance.now(), getRetryTime(request.gatewayIndex));
+    const getRetryTime = (index: number) => request.retryTimes[index] ?? -Infinity;
+    const getRank = (index: number) => Math.max(getRetryTime(index), gateways.stalledIndexes.has(index) ? request.fallbackTime : -Infinity);
+    request.gatewayIndex = gateways.listIndexes(failedIndex).reduce((best, index) => {
+      const isEarlier = getRank(index) === getRank(best) ? getRetryTime(index) < getRetryTime(best) : getRank(index) < getRank(best);
+      return isEarlier ? index : best;
+    });
+    request.dueTime = Math.max(now, getRetryTime(request.gatewayIndex));
     request.backoffMS = Math.min(2 * request.backoffMS, maxBackoffMS);
     const canRetry = error.isRetryable && request.dueTime < request.deadline;
     if (!canRetry) this.rejectRequest(request, error);

@@ -1,5 +1,5 @@
 import { encodeBase64, readRecord } from "../../../examples/receipt-verifier.mjs";
-import { Batcher, type BatcherOptions } from "./batcher.js";
+import { Batcher, type BatcherOptions, Gateways } from "./batcher.js";
 import { comparePayout } from "./comparison.js";
 import { parseProblem, type Problem, Transport } from "./transport.js";
 import type { Approval, CancelResult, Key, Payout, Receipt } from "./types.js";
@@ -63,7 +63,7 @@ export class CustodyClient {
       if (!(value >= 1)) throw new RangeError(`${name} is ${value}, expected at least 1`);
     }
     const urls = typeof url === "string" ? [url] : url, transport = new Transport(urls, token);
-    const options: BatcherOptions = { gateways: { count: urls.length, preferredIndex: 0 }, maxBatchSize, retryTimeoutMS, maxConcurrentCalls, maxPendingRequests };
+    const options: BatcherOptions = { gateways: new Gateways(urls.length), maxBatchSize, retryTimeoutMS, maxConcurrentCalls, maxPendingRequests };
     const approvalsMember = approvals.length > 0 ? `,"approvals":${JSON.stringify(approvals)}` : "";
     const createBatcher = <Result>(path: string, listName: string, resultName: string, otherMembers = "") => new Batcher<Result>(options, true, async (gatewayIndex, requests) => {
       const { results } = await transport.sendCall<{ results: ({ error?: Problem } & Record<string, Result>)[] }>(gatewayIndex, path, `{"${listName}":[${requests.join()}]${otherMembers}}`);

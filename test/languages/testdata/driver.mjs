@@ -26,6 +26,7 @@ function describeError(error) {
 }
 const outcomes = [];
 for (const call of script.calls) {
+  if (call.awaits_earlier_calls) await Promise.all(outcomes);
   if (call.delay) await setTimeout(1000 * call.delay);
   outcomes.push(methods[call.method](call).then((value) => ({ value }), describeError));
 }

@@ -3,6 +3,7 @@
 import json
 import sys
 import time
+from concurrent.futures import wait
 from pathlib import Path
 
 from custody_client import CustodyClient, CustodyError, Verifier
@@ -26,6 +27,8 @@ methods = {
 }
 futures = []
 for call in script["calls"]:
+    if call["awaits_earlier_calls"]:
+        wait(futures)
     if call["delay"]:
         time.sleep(call["delay"])
     futures.append(methods[call["method"]](call))
