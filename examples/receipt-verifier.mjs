@@ -27,7 +27,11 @@ export function decodeBase64(text) {
   return bytes;
 }
 
+// Node's own SHA-256 costs a fraction of a call of WebCrypto, which goes through a thread pool.
+const nodeCrypto = globalThis.process?.getBuiltinModule?.("node:crypto");
+
 async function computeHash(...parts) {
+  if (nodeCrypto) return parts.reduce((hash, part) => hash.update(part), nodeCrypto.createHash("sha256")).digest();
   const input = new Uint8Array(parts.reduce((size, part) => size + part.length, 0));
   parts.reduce((offset, part) => (input.set(part, offset), offset + part.length), 0);
   return new Uint8Array(await crypto.subtle.digest("SHA-256", input));
@@ -123,13 +127,13 @@ async function verifyNote(policy, note) {
 const hashChildren = cacheResults(16384, async (text) => {
   const children = text.split(" ").map(decodeBase64);
   check(children.every((child) => child.length === 32), "inclusion proof has a hash of a wrong size");
-  return encodeBase64(await computeHash([1], ...children));
+  return encodeBase64(await computeHash(Uint8Array.of(1), ...children));
 });
 
 // The hashes of path are in base64.
 async function verifyInclusion(entry, index, path, { size, root }) {
   check(index < size, "index is outside the tree");
-  let node = encodeBase64(await computeHash([0], entry));
+  let node = encodeBase64(await computeHash(Uint8Array.of(0), entry));
   for (let lastIndex = size - 1n; lastIndex > 0n; index >>= 1n, lastIndex >>= 1n) {
     // The last node of a level has no sibling if its index is even.
     if (index % 2n === 0n && index === lastIndex) continue;
@@ -213,24 +217,28 @@ function checkAccount(account) {
   check(hasValidCheckDigits(iban), "payout has an IBAN with wrong check digits");
 }
 
+const strictDecoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
+
 // Returns the members of a canonical JSON object of strings.
 function parseMembers(bytes, subject, requiredNames, optionalNames) {
-  const text = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(bytes);
-  const members = JSON.parse(text);
-  check(JSON.stringify(members, [...requiredNames, ...optionalNames].sort()) === text, `${subject} is not canonical`);
-  for (const name of [...requiredNames, ...optionalNames.filter((name) => members[name] !== undefined)]) {
+  const text = strictDecoder.decode(bytes);
+  const members = JSON.parse(text), names = Object.keys(members), otherNames = names.filter((name) => !requiredNames.includes(name));
+  const isSorted = names.every((name, i) => i === 0 || names[i - 1] < name);
+  check(isSorted && otherNames.every((name) => optionalNames.includes(name)) && JSON.stringify(members) === text, `${subject} is not canonical`);
+  for (const name of requiredNames.concat(otherNames)) {
     const value = members[name];
-    check(typeof value === "string" && (value !== "" || name === "reference"), `${subject} has no ${name}`);
-    check(!/[\0-\x08\x0b-\x1f\x7f-\x9f\ufffd\p{Surrogate}]|^\p{White_Space}|\p{White_Space}$/u.test(value), `${subject}'s ${name} is not canonical text`);
+    if (typeof value !== "string" || (value === "" && name !== "reference")) throw new Error(`${subject} has no ${name}`);
+    if (/[\0-\x08\x0b-\x1f\x7f-\x9f\ufffd\p{Surrogate}]|^\p{White_Space}|\p{White_Space}$/u.test(value)) throw new Error(`${subject}'s ${name} is not canonical text`);
   }
   return members;
 }
 
+const privateSuffix = '"type":"custody/payout/v4"}';
+
 // Returns the members of a canonical payout message, or null for an opaque message.
 function parsePayout(message) {
-  const text = decodeLatin1(message);
-  if (!hasPayoutType(text)) return null;
-  const isPrivate = text.endsWith('"type":"custody/payout/v4"}');
+  const isPrivate = decodeLatin1(message.subarray(-privateSuffix.length)) === privateSuffix;
+  if (!isPrivate && !hasPayoutType(decodeLatin1(message))) return null;
   const payout = parseMembers(message, "payout message", ...(isPrivate ? [privateMembers, ["pay_by", "replaces"]] : [payoutMembers, optionalMembers]));
   const version = isPrivate ? 4 : "replaces" in payout ? 3 : optionalMembers.some((name) => name in payout) ? 2 : 1;
   check(payout.type === `custody/payout/v${version}`, "payout has a wrong type");
@@ -252,8 +260,11 @@ async function openInstruction(payout, fields) {
   check(payout?.instruction_hash, "receipt has an instruction, but its message has no instruction_hash");
   check(instruction.length <= maxInstructionSize && salt.length === 16 && areEqual(await computeHash(salt, instruction), decodeBase64(payout.instruction_hash)),
     "instruction does not match the message's instruction_hash");
-  const members = Object.entries({ ...payout, ...parseMembers(instruction, "instruction", instructionMembers, optionalInstructionMembers) });
-  return Object.fromEntries(members.filter(([name]) => name !== "blinding_id" && name !== "instruction_hash").sort(([left], [right]) => (left < right ? -1 : 1)));
+  const members = parseMembers(instruction, "instruction", instructionMembers, optionalInstructionMembers), record = {};
+  for (const name of Object.keys(payout).concat(Object.keys(members)).sort()) {
+    if (name !== "blinding_id" && name !== "instruction_hash") record[name] = members[name] ?? payout[name];
+  }
+  return record;
 }
 
 // Returns the record of a receipt with an instruction. It verifies neither the signature nor the proof.

@@ -50,9 +50,10 @@ def compare_payout(requested: Mapping[str, object], record: Mapping[str, str]) -
 
     The normalization takes the currency and the scheme from record, since those two are compared as well.
     """
-    for name in sorted((requested.keys() | record.keys()) - {"accept_values"}):
+    different_names = [name for name, value in requested.items() if value != record.get(name)]
+    for name in sorted([*different_names, *(record.keys() - requested.keys())]):
         value, signed_value = requested.get(name), record.get(name, "")
-        if value == signed_value or (value in (None, "") and (name == "type" or not signed_value)):
+        if name == "accept_values" or (value in (None, "") and (name == "type" or not signed_value)):
             continue
         if not isinstance(value, str) or _normalize_field(name, value, record) != signed_value:
             raise VerificationError(f"the receipt is that of another payout: its {name} differs from the call's")

@@ -3,6 +3,7 @@
 import binascii
 import json
 import re
+from itertools import repeat
 
 from .errors import VerificationError, check_condition
 
@@ -37,10 +38,15 @@ def _build_object(members: list[tuple[str, object]]) -> dict[str, object]:
     return built
 
 
+# json.loads and json.dumps would build a decoder or an encoder for each call with these options.
+_decode_json = json.JSONDecoder(object_pairs_hook=_build_object).decode
+_encode_json = json.JSONEncoder(ensure_ascii=False, separators=(",", ":"), sort_keys=True).encode
+
+
 def parse_object(text: str) -> dict[str, object]:
     """Refuses a repeated name, which would show one value to this parser and another to the next."""
     try:
-        value = json.loads(text, object_pairs_hook=_build_object)
+        value = _decode_json(text)
     except (ValueError, RecursionError) as error:
         raise VerificationError(f"JSON is invalid: {error}") from None
     if not isinstance(value, dict):
@@ -49,11 +55,11 @@ def parse_object(text: str) -> dict[str, object]:
 
 
 def require_strings(value: object) -> dict[str, str]:
-    if not isinstance(value, dict) or not all(isinstance(member, str) for member in value.values()):
+    if not isinstance(value, dict) or not all(map(isinstance, value.values(), repeat(str))):
         raise VerificationError("expected an object of strings")
     return value
 
 
 def format_object(members: dict[str, str]) -> str:
     """Returns canonical JSON."""
-    return json.dumps(members, ensure_ascii=False, separators=(",", ":"), sort_keys=True)
+    return _encode_json(members)

@@ -51,7 +51,8 @@ IBAN_SYNTAX = re.compile("[A-Za-z]{2}[0-9]{2}[A-Za-z0-9]{11,30}")
 def _parse_members(data: bytes, subject: str, required_names: set[str], optional_names: set[str]) -> dict[str, str]:
     text = data.decode(errors="replace")  # No value may have U+FFFD.
     members = require_strings(parse_object(text))
-    check_condition(format_object(members) == text and required_names <= members.keys() <= required_names | optional_names, f"{subject} is not canonical")
+    if format_object(members) != text or not required_names <= members.keys() or not members.keys() - required_names <= optional_names:
+        raise VerificationError(f"{subject} is not canonical")
     for name, value in members.items():
         if (not value and name != "reference") or FORBIDDEN_CHARACTER_SYNTAX.search(value) or value.strip(WHITE_SPACE) != value:
             raise VerificationError(f"{subject}'s {name} is empty or is not canonical text")
@@ -94,9 +95,10 @@ def _has_payout_type(message: bytes) -> bool:
 
 def parse_payout(message: bytes) -> dict[str, str] | None:
     """Returns the members of a canonical payout message, or None for an opaque message."""
-    if not _has_payout_type(message):
+    is_private = message.endswith(b'"type":"custody/payout/v4"}')
+    if not is_private and not _has_payout_type(message):
         return None
-    if message.endswith(b'"type":"custody/payout/v4"}'):
+    if is_private:
         payout = _parse_members(message, "payout message", PRIVATE_MEMBERS, OPTIONAL_PRIVATE_MEMBERS)
         is_valid = re.fullmatch("[0-9a-f]{8}", payout["blinding_id"]) and len(decode_base64(payout["instruction_hash"])) == sha256().digest_size
         check_condition(is_valid, "payout has an invalid blinding_id or instruction_hash")
