@@ -9,10 +9,18 @@ The transport had one index for all calls. The smallest fix would have advanced 
 and with two failing requests the index can return to a gateway before either has tried the other.
 
 Each request now keeps an earliest time for each gateway that has failed it, and goes to the gateway whose time comes first. An untried gateway has no time, backoff and `Retry-After` set one, and an invalid answer sets infinity.
-The shared index serves only first attempts. It moves when a whole call fails, or when a retry succeeds elsewhere, since both show that the gateway was the cause.
+The shared index serves only first attempts. It moves when a whole call fails, or when a retry succeeds elsewhere, since both show that the gateway was the cause. A lookup that fails quickly does not move it.
 
 There is one queue of first attempts, and one of retries for each gateway. Retries take at most half of the calls. A separate limit for each queue would have been simpler, but it would raise a client's load just when a gateway is overloaded.
 After an outage, a backlog of retries therefore drains through 8 calls instead of 16. The separation alone did not fix the hung approval service: 184 of 1,920 payouts still took over 2 s, because first attempts share batches too. The gateway's change removed those.
+
+## Stalled gateways
+
+At first a timeout of 15 s counted the same as an immediate 429, so [one refusal sent a request back to a stalled gateway](bugs/readers-clients-return-to-stalled-gateway.md). The client now marks a gateway whose latest call took 8 s or longer to fail.
+The duration decides and not the kind of error, because Node's connect timeout of 10 s and a proxy's 504 cost as much as the client's own timeout.
+
+We rejected two other rules without building them. A mark that expires after 15 s would send new payouts back after the next refusal, for as long as the outage lasts. A ban until then would leave no attempt within the 30 s if the other gateway is down and the stalled one has recovered.
+So the mark lasts until a call to that gateway succeeds or fails quickly, and it changes only the order. A request prefers the others for 8 s or half of its remaining time, and goes to the stalled gateway at once if they can take it only later.
 
 ## When an attempt ends
 
@@ -25,3 +33,5 @@ Python's `http.client` has no such timeout, so it runs over a non-blocking socke
 ## What remains
 
 The retry timeout still counts from the call. With two stalled gateways before a healthy one, the first requests use their 30 s up; later ones start at the healthy gateway. Starting an attempt after the timeout would break the documented meaning of that option.
+
+A healthy gateway that refuses a request for over 7 s after the other's timeout still loses it to the stalled one. Only concurrent attempts at both gateways would avoid that choice.

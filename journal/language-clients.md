@@ -29,3 +29,24 @@ One Go test drives both installed packages through the same scenarios, and the P
 
 WebCrypto is asynchronous, and a receipt took about 20 calls of it. The receipts of one batch share most of their path, so the verifier now caches the hashes of nodes and the imported keys.
 It caches promises, because the receipts of a batch are verified concurrently: with the earlier cache of results, each of them verified the same checkpoint.
+
+## The cost of comparing receipts
+
+Since [each receipt is compared with its payout](bugs/clients-receipt-of-another-payout.md), a client without a verifier parses the message and the instruction, and hashes the latter. The table has three alternating runs of 15,000 payouts.
+The client shared three CPUs with a real cluster, at a load average of 42 to 51. The CPU time is that of the client's process.
+
+| Client, without a verifier | CPU time a payout, in µs | Payouts a second |
+|---|---|---|
+| Python, `de5420b3` | 81, 74, 91 | 6,089, 6,801, 5,277 |
+| Python, first comparison | 260, 241, 177 | 1,971, 2,158, 3,345 |
+| Python, after profiling | 151, 211, 206 | 3,605, 2,361, 2,381 |
+| TypeScript, `de5420b3` | 78, 63, 68 | 9,833, 12,403, 11,031 |
+| TypeScript, first comparison | 170, 212, 210 | 5,680, 4,908, 4,572 |
+| TypeScript, after profiling | 93, 118, 117 | 10,084, 6,715, 7,231 |
+
+**TypeScript.** WebCrypto's digest had the most samples, since each call goes through a thread pool. The verifier now uses Node's own SHA-256 from Node 20.16 on, and WebCrypto elsewhere.
+It also keeps one `TextDecoder`, checks the order of members without a sorted replacer list, and skips the lenient search for a type that the message's last bytes already show. These changes were measured only together.
+With a verifier, a payout fell from 584 and 566 µs to 418 µs in both runs of 8,000.
+
+**Python.** `json.loads` and `json.dumps` built a decoder or an encoder for each call. Without that, the lenient search and the sorting of equal fields, the check of one receipt in a loop fell from 27 to 18 µs.
+The gain in a real run is smaller than the spread of the runs. There, checking and settling took 58 to 74 µs a payout instead of 74 to 98. The checks also compete with the submitting thread for the interpreter's lock, so 10,000 payouts went in 355 to 458 calls instead of the release's 128 to 275, each with its own connection.

@@ -11,7 +11,7 @@ Status: fixed. Rank 1.
 **Fix.** Each client compares every field of the call with the receipt's record, and refuses a field that only one of them has. It skips `accept_values`, which is not signed. Without a verifier it still parses the message and checks the instruction's hash.
 A field that differs is normalized as the gateway does it, and must then be equal. A looser comparison, such as one that ignores letter case and separators, would have needed no shared cases, but `12-3456` and `123456` can be two accounts.
 
-Without a verifier, parsing and comparing costs a third to over half of a client's rate. These are payouts a second in three alternating runs of 15,000, on three CPUs of a busy machine that also ran the cluster. The new clients include [their changed retries](../client-retries.md).
+Without a verifier, parsing and comparing at first cost a third to over half of a client's rate, and [profiling recovered a part](../language-clients.md#the-cost-of-comparing-receipts). These are payouts a second in three alternating runs of 15,000, on three CPUs of a busy machine that also ran the cluster. The new clients include [their changed retries](../client-retries.md).
 
 | Client | Before | After |
 |---|---|---|
