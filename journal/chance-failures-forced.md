@@ -16,6 +16,7 @@ An fsync without a hook takes no virtual time, but its goroutine still races wit
 
 **That first version was weaker**, as a second model showed. A planted bug that releases the votes of overlapping fsyncs early failed 16 of 20 runs in real time, and none in virtual time: equal delays kept all parties in step, so no fsyncs overlapped.
 Each slow fsync now takes between one and two times the earlier delay, and that bug fails 20 of 20 runs.
+A third model then planted four bugs, with three runs each: the tests in real time caught 12, and these 11. So two more seeds have slow vote logs.
 
 ## The two scenarios
 

@@ -11,3 +11,5 @@ Status: fixed. Rank 2.
 **Fix.** The column has no default, so the backend must supply the debt's own ID. The table cannot check that the ID is permanent; the manual gives the rule, and the steps after a restore. The script now takes the invoice's ID once the table has refused the default.
 
 **Test.** `TestPostgresExampleRequiresRequestID`.
+
+The script that showed the bug relies on the default of `request_id`, which the example no longer has. A copy that supplies the IDs passes.

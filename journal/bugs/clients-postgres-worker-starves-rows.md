@@ -12,3 +12,5 @@ Status: fixed. Rank 2.
 The 100 rows now have their receipts after 3 s. The script had to be given request IDs, since the table no longer generates them.
 
 **Test.** `TestPostgresExampleAnswersRowsBehindUnavailableOnes`.
+
+The script that showed the bug relies on the default of `request_id`, which the example no longer has. A copy that supplies the IDs passes.

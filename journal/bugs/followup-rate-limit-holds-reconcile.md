@@ -13,3 +13,5 @@ An audit that can reach only two parties, both overloaded, now fails after three
 
 **Test.** `TestTwoRateLimitingPartiesDoNotHoldAnError`.
 The original reproduction now reports its error after about 20 s. It was rerun with `--receipts-only`, which `reconcile` now requires without `--expected`.
+
+The script that showed the bug now ends at the usage error, since it lacks `--receipts-only`. A copy with that option passes.

@@ -13,3 +13,5 @@ This stops existing jobs on purpose. Without `--expected`, `reconcile` now also 
 
 **Test.** `TestReceiptsAloneSufficeOnlyOnRequest`.
 The original reproduction was rerun as it was, and with `--receipts-only`.
+
+The script that showed the bug now ends at the usage error, since it lacks `--receipts-only`. A copy with that option passes.

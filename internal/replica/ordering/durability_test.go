@@ -350,10 +350,10 @@ func TestPreparedVoteWithoutItsEnvelopeIsNotSentAfterPowerLoss(t *testing.T) {
 
 // In each round one party loses power during a random sync, and all others follow. With seed 2 the fsyncs of the
 // vote logs are slow enough to overlap. Seed 3 has blocks of version 5 and slow spools, so the voters prepare their votes.
-// Seed 4 has such blocks and slow vote logs, so a prepared vote is valid before it is durable.
+// Seeds 4 to 6 have such blocks and slow vote logs, so a prepared vote is valid before it is durable.
 func TestPowerLossUnderLoadKeepsVotesEnvelopesAndCosignedEntries(t *testing.T) {
 	t.Parallel()
-	for seed, slowName := range []string{2: "votes.log", 3: "spool", 4: "votes.log"} {
+	for seed, slowName := range []string{2: "votes.log", 3: "spool", 4: "votes.log", 5: "votes.log", 6: "votes.log"} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) { checkPowerLossUnderLoad(t, uint64(seed), slowName) })
