@@ -29,6 +29,8 @@ func estimateLookupSize(lookupCount int) int64 {
 type lookupGroup struct {
 	cancel    context.CancelFunc
 	startedAt time.Time
+	// maxDuration is half of the call's remaining time. The other half is for sending the payouts whose lookups have ended.
+	maxDuration time.Duration
 	// progress is the time from startedAt to the end of the latest lookup.
 	progress atomic.Int64
 	// firstEnded is closed when one lookup has ended, and allEnded when all have.
@@ -36,11 +38,13 @@ type lookupGroup struct {
 }
 
 // startLookups calls lookUp with each of payouts, which belong to it until waitForLookups or stopLookups returns.
+// ctx must have a deadline.
 func startLookups(ctx context.Context, payouts []*privatePayout, lookUp func(context.Context, *privatePayout)) *lookupGroup {
 	if len(payouts) == 0 {
 		return nil
 	}
-	g := &lookupGroup{startedAt: time.Now(), firstEnded: make(chan struct{}), allEnded: make(chan struct{})}
+	deadline, _ := ctx.Deadline()
+	g := &lookupGroup{startedAt: time.Now(), maxDuration: time.Until(deadline) / 2, firstEnded: make(chan struct{}), allEnded: make(chan struct{})}
 	ctx, g.cancel = context.WithCancel(ctx)
 	go func() {
 		defer close(g.allEnded)
@@ -60,8 +64,8 @@ func startLookups(ctx context.Context, payouts []*privatePayout, lookUp func(con
 	return g
 }
 
-// waitForLookups returns when all lookups have ended. It stops them after lookupStallTimeout without progress, but only once
-// they delay another payout: one outside the group if delaysOthers is set, or one whose lookup has ended.
+// waitForLookups returns when all lookups have ended. It stops them after lookupStallTimeout without progress, or after
+// maxDuration, but only once they delay another payout: one outside the group if delaysOthers is set, or one whose lookup has ended.
 func (g *lookupGroup) waitForLookups(delaysOthers bool) {
 	if g == nil {
 		return
@@ -70,7 +74,7 @@ func (g *lookupGroup) waitForLookups(delaysOthers bool) {
 	if !delaysOthers {
 		<-g.firstEnded
 	}
-	for remaining := minLookupWait; remaining > 0; remaining = time.Duration(g.progress.Load()) + lookupStallTimeout - time.Since(g.startedAt) {
+	for remaining := minLookupWait; remaining > 0; remaining = min(time.Duration(g.progress.Load())+lookupStallTimeout, g.maxDuration) - time.Since(g.startedAt) {
 		select {
 		case <-g.allEnded:
 			return

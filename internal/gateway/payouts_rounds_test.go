@@ -117,6 +117,38 @@ func TestLookupThatWaitsFailsOnlyItsPayout(t *testing.T) {
 	}
 }
 
+func TestEachRetryOfSlowLookupsMakesProgress(t *testing.T) {
+	// The lookups of all payouts take 11.2 s, and never stall.
+	const payoutCount, archiveDelay, maxAttemptCount = 15_000, 1400 * time.Millisecond, 3
+	suite.IsolatePools(t)
+	synctest.Test(t, func(t *testing.T) {
+		handler := newPayoutHandler(&archiveSigner{logSigner{messages: map[string][]byte{}}, archiveDelay}, firstSecret)
+		servePayouts(handler, formatPayout("old"))
+		payouts := make([]string, payoutCount)
+		for i := range payouts {
+			payouts[i] = formatReplacement(fmt.Sprint(i), "old", "BANKDEFF")
+		}
+		for range maxAttemptCount {
+			codes := strings.Fields(servePayouts(handler, payouts...))
+			if len(codes) != len(payouts) {
+				t.Fatalf("the call has %d results, expected %d", len(codes), len(payouts))
+			}
+			var unsigned []string
+			for i, code := range codes {
+				if code == string(client.CodeUnavailable) {
+					unsigned = append(unsigned, payouts[i])
+				} else if code != codeOK {
+					t.Fatalf("payout %d has the code %s, expected a receipt or unavailable", i, code)
+				}
+			}
+			if payouts = unsigned; len(payouts) == 0 {
+				return
+			}
+		}
+		t.Errorf("%d payouts have no receipt after %d attempts, expected 0", len(payouts), maxAttemptCount)
+	})
+}
+
 // countingSigner counts the requests of its batches.
 type countingSigner struct {
 	logSigner
