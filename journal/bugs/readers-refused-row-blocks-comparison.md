@@ -11,4 +11,4 @@ Status: fixed. Rank 2.
 **Fix.** A row that fails the gateway's scheme check or its objections is *refusable*. It yields to a valid row with its ID in any file, and is compared if it is alone, since an earlier release or `accept_values` may have signed it. Two different refusable rows count as an invalid one. The ID of a JSON object is parsed even after a missing or mistyped member.
 The reader keeps each refusable row in memory until the file ends. A row that was refused only for its date or its key still conflicts with its correction, because the file does not show that.
 
-**Test.** `TestRefusedRowYieldsToItsCorrection` and `TestRefusableRowYieldsToAValidOne`.
+**Test.** `TestRefusedRowYieldsToItsCorrection` and `TestRefusableRowYieldsToAValidOne`. `FuzzSkipInvalidRow` covers the parser.
