@@ -207,13 +207,15 @@ func TestExcludedPartiesOfTheLastReleaseRejoin(t *testing.T) {
 func TestActivationSurvivesKills(t *testing.T) {
 	suite.RequireFull(t)
 	t.Parallel()
-	for _, roundTripCount := range []time.Duration{3, 4, 5, 6, 7, 8} {
-		t.Run(fmt.Sprintf("after-%d-round-trips", roundTripCount), func(t *testing.T) {
-			cluster.RunInParallelUnderLoad(t)
-			profile := newTestProfile(version4Release)
-			profile.roundTrip = 60 * time.Millisecond // It then outweighs the scheduling delays.
-			startRun(t, profile).killDuringActivation(roundTripCount * profile.roundTrip)
-		})
+	for from, roundTripCounts := range map[releaseInfo][]time.Duration{version4Release: {3, 4, 5, 6, 7, 8}, lastRelease: {3, 5, 7}} {
+		for _, roundTripCount := range roundTripCounts {
+			t.Run(fmt.Sprintf("from-version-%d-after-%d-round-trips", from.rulesVersion, roundTripCount), func(t *testing.T) {
+				cluster.RunInParallelUnderLoad(t)
+				profile := newTestProfile(from)
+				profile.roundTrip = 60 * time.Millisecond // It then outweighs the scheduling delays.
+				startRun(t, profile).killDuringActivation(roundTripCount * profile.roundTrip)
+			})
+		}
 	}
 }
 

@@ -33,12 +33,15 @@ const (
 	minShare = 1.0 / 3
 )
 
-// TestReleaseGatewayKeepsFairShare overloads an upgraded cluster through a gateway of each
-// version, before and after the activation.
-func TestReleaseGatewayKeepsFairShare(t *testing.T) {
+func TestReleaseGatewayKeepsFairShare(t *testing.T) { checkFairShare(t, lastRelease) }
+
+func TestVersion4GatewayKeepsFairShare(t *testing.T) { checkFairShare(t, version4Release) }
+
+// checkFairShare overloads an upgraded cluster through a gateway of each version, before and after the activation.
+func checkFairShare(t *testing.T, from releaseInfo) {
 	suite.RequireFull(t)
 	cluster.RunInParallelUnderLoad(t)
-	profile := newTestProfile(version4Release)
+	profile := newTestProfile(from)
 	profile.usesTap = false
 	r := startRun(t, profile)
 	r.upgradeAtOnce(protocol.AllParties)
@@ -73,24 +76,34 @@ func (r *run) checkNewRefusals() {
 	replacement := buildRequest(receipt.Payout{RequestID: "replacement", KeyID: signed.KeyID, Replaces: "never-logged"})
 
 	for expected, request := range map[client.Code]client.Request{client.CodeRequestIDConflict: respelled, client.CodeInvalidRequest: replacement} {
-		// The checker does not record these calls, so it reports an entry of either.
-		_, refusal := cluster.CallUntilDefinitive(r.t, func(ctx context.Context) (*receipt.Receipt, error) { return r.Client.Sign(ctx, request) })
-		if refusal == nil || refusal.Code != expected {
-			r.t.Errorf("request %q got error %v, expected code %s", request.RequestID, refusal, expected)
-		}
+		r.checkRefusal(r.Client, request, expected)
+	}
+}
+
+// checkRefusal does not record its call, so the history checker reports an entry of request.
+func (r *run) checkRefusal(gateway *gatewayclient.Client, request client.Request, expected client.Code) {
+	_, refusal := cluster.CallUntilDefinitive(r.t, func(ctx context.Context) (*receipt.Receipt, error) { return gateway.Sign(ctx, request) })
+	if refusal == nil || refusal.Code != expected {
+		r.t.Errorf("request %q got error %v, expected code %s", request.RequestID, refusal, expected)
 	}
 }
 
 // startCurrentGateway starts a second gateway with the submitter and the token of the first.
 func (r *run) startCurrentGateway() *gatewayclient.Client {
+	return r.startGateway(current, "current", func(*config.GatewayFile) {})
+}
+
+// startGateway starts a gateway of v with the configuration of the first one, which editFile changes.
+func (r *run) startGateway(v version, name string, editFile func(*config.GatewayFile)) *gatewayclient.Client {
 	var file config.GatewayFile
 	cluster.RequireNoError(r.t, toml.Unmarshal(assert.RequireValue(os.ReadFile(r.Manifest.Gateway.ConfigFile)), &file))
 	file.ListenAddress, file.AdminListenAddress = fmt.Sprint("127.0.0.1:", cluster.ReservePorts(r.t)), ""
-	configPath := r.getPath("gateway/current.toml")
+	editFile(&file)
+	configPath := r.getPath("gateway/" + name + ".toml")
 	cluster.RequireNoError(r.t, os.WriteFile(configPath, config.MarshalTOML(&file), 0o600))
 	process := &devnet.Process{
-		Name: "current-gateway", LogFile: r.getPath("logs/current-gateway.log"),
-		Command: []string{r.getBinary(current), "gateway", "--config", configPath},
+		Name: name + "-gateway", LogFile: r.getPath("logs/" + name + "-gateway.log"),
+		Command: []string{r.getBinary(v), "gateway", "--config", configPath},
 	}
 	cluster.RequireNoError(r.t, process.Start())
 	gateway := gatewayclient.New("http://"+file.ListenAddress, r.Token)

@@ -107,7 +107,7 @@ func buildRequest(payout receipt.Payout) client.Request {
 	return client.Request{RequestID: payout.RequestID, KeyID: payout.KeyID, Message: assert.RequireValue(payout.BuildMessage())}
 }
 
-// checkOutdatedCommands requires that the release's readers decide nothing after the activation.
+// checkOutdatedCommands requires that the release's readers decide nothing after the activation, and omit no payout.
 func (r *readers) checkOutdatedCommands() {
 	r.logStep("running the outdated commands")
 	var commands sync.WaitGroup // Three of them retry for 15 s.
@@ -119,8 +119,8 @@ func (r *readers) checkOutdatedCommands() {
 		{"audit", "--policy", "policy.txt", "--state", "audit"},
 		{"governance", "list", "--policy", "policy.txt"},
 	} {
-		// From version 5 on, a monitor passes over a rules entry, since the keys' chains do not depend on it.
 		if arguments[0] == "monitor" && r.profile.release != version4Release {
+			r.checkOutdatedMonitor()
 			continue
 		}
 		commands.Go(func() {
@@ -131,6 +131,17 @@ func (r *readers) checkOutdatedCommands() {
 	}
 	commands.Wait()
 	r.requireOutput(release, r.keyID, "verify", "--policy", "policy.txt", "--payouts", "receipts.jsonl")
+}
+
+// checkOutdatedMonitor requires that the release's monitor reports the payouts from before and after the
+// activation. From version 5 on it skips an unknown rules entry, since the keys' chains do not depend on it.
+func (r *readers) checkOutdatedMonitor() {
+	result := r.newCommand(release, "monitor", "--policy", "policy.txt", "--state", "outdated-monitor", "--once", "--key", r.keyID).Run(r.t)
+	for _, row := range r.payoutRows {
+		if requestID, _, _ := strings.Cut(row, ","); result.ExitCode != 0 || !strings.Contains(result.Stdout, requestID) {
+			r.t.Errorf("the release's monitor gives %+v, expected exit code 0 and payout %s", result, requestID)
+		}
+	}
 }
 
 // signPayout adds a row to the payout file, signs the file and records the new receipt.

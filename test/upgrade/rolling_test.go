@@ -80,6 +80,7 @@ func checkRollingUpgrade(t *testing.T, from releaseInfo) {
 	readers.checkCommands(release)
 	readers.checkCommands(current)
 	readers.checkVoid()
+	changedVerdicts := r.prepareChangedVerdicts()
 	r.runRollingUpgrade(stageChecks{
 		checkMixed: func(outdated protocol.PartySet) {
 			r.requireUnready(outdated)
@@ -87,6 +88,7 @@ func checkRollingUpgrade(t *testing.T, from releaseInfo) {
 			readers.checkVoid()
 			checkOldVerdicts()
 			r.checkKeyCreation("mixed-key")
+			changedVerdicts.checkAccepted()
 		},
 		checkDowngraded: func(downgraded, rebuilt protocol.PartyID) {
 			r.requireUnready(protocol.NewPartySet(downgraded))
@@ -102,6 +104,7 @@ func checkRollingUpgrade(t *testing.T, from releaseInfo) {
 	readers.checkVoid()
 	r.checkKeyCreation("activated-key")
 	r.checkNewRefusals()
+	changedVerdicts.checkRefused()
 	if from == version4Release {
 		readers.checkReleaseRejectsPrivatePayout()
 	} else {
