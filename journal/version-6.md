@@ -21,6 +21,11 @@ These rules were added while the others were built:
 - `copy-grants` lets the parties copy a replaced submitter's grants (`followup-replace-submitter-too-large`).
 - An envelope counts as at least one position of the snapshot schedule for each 2 KiB. Before, 512 MiB of large messages could follow the last snapshot, and a wiped party had to replay them.
 
+## Version 5 stays frozen
+
+The tests of the state machine default to the newest version, so none of them compared version 5 with its release. `TestVersion5BlocksHaveTheResultsOfTheRelease` now replays
+ten logs for which the source of de5420b3 computed the outcomes, roots and snapshots. The only difference is the cause and text of the refusal of `copy-grants`, which that release cannot parse.
+
 ## A new cluster
 
 The set-up ended with an activation, and a cluster whose operators omitted it kept the wrong answers of version 4. These were the options:
