@@ -20,3 +20,9 @@ func RankOwner(entry, requestID []byte) (rank int) {
 	}
 	return rank
 }
+
+// IsConclusiveOwner reports whether entry, which has some spelling of requestID, owns that ID whatever else the
+// log holds. Before block version 5, each spelling of a UUID could get its own entry, so another one may outrank it.
+func IsConclusiveOwner(entry, requestID []byte) bool {
+	return !receipt.IsUUID(requestID) || RankOwner(entry, requestID) == 0
+}

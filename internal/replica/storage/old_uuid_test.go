@@ -344,3 +344,27 @@ func BenchmarkOldUUIDs(b *testing.B) {
 		})
 	}
 }
+
+// The main index has the cancellation, and only the index of the old UUIDs has the request that outranks it.
+func TestIncompleteIndexNamesNoCancellationAsTheOwnerOfAUUID(t *testing.T) {
+	l := &oldUUIDLog{t: t, entries: []Entry{
+		newRulesEntry(protocol.BlockVersion4), newRequestEntry("AbCdEf" + formatUUID(1)[6:]), newRulesEntry(protocol.BlockVersion5),
+		newCancellationEntry(formatUUID(1)), newRequestEntry(formatUUID(2)), newCancellationEntry("no-uuid"), newRulesEntry(protocol.BlockVersion6),
+	}}
+	store := l.openIndexingStore(l.buildStore(protocol.BlockVersion6), Options{})
+	checkOwner := func(id string, expected uint64) {
+		if index, isFound, err := store.FindRequest([]byte(id)); err != nil || !isFound || index != expected {
+			t.Errorf("FindRequest(%s) returns %d, %t and %v, expected entry %d", id, index, isFound, err, expected)
+		}
+	}
+	store.oldUUIDs.mutex.Lock() // This stops the indexing.
+	assert.RequireNoError(t, store.Start())
+	if index, _, err := store.FindRequest([]byte(formatUUID(1))); !errors.Is(err, ErrUnavailable) {
+		t.Errorf("FindRequest returns entry %d and the error %v, expected ErrUnavailable", index, err)
+	}
+	checkOwner(formatUUID(2), 4)
+	checkOwner("no-uuid", 5)
+	store.oldUUIDs.mutex.Unlock()
+	assert.RequireNoError(t, store.waitForOldUUIDIndex(t.Context()))
+	checkOwner(formatUUID(1), 1)
+}

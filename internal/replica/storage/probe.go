@@ -332,7 +332,7 @@ func (x *requestIndex) findRequest(reader *logReader, id []byte) (index uint64, 
 		return 0, false, err
 	}
 	matches := x.selectMatches(probe, result.matches)
-	if !isComplete && (len(matches) == 0 || !bytes.Equal(receipt.ParseRequestID(matches[0].Entry), id)) {
+	if !isComplete && (len(matches) == 0 || !protocol.IsConclusiveOwner(matches[0].Entry, id)) {
 		return 0, false, errUnindexedPrefix
 	}
 	if len(matches) == 0 {

@@ -47,7 +47,7 @@ func (s *Store) FindRequest(id []byte) (index uint64, found bool, err error) {
 }
 
 // FindRequest returns the index of the entry that ProbeAllSpellings finds for id. It does not wait
-// for a repair. A joiner returns ErrUnavailable unless it has logged id itself, in that spelling.
+// for a repair. While an index is incomplete, it returns ErrUnavailable unless no other entry can outrank its match.
 func (r *Reader) FindRequest(id []byte) (index uint64, found bool, err error) {
 	return r.index.findRequest(r.logReader, id)
 }

@@ -28,10 +28,9 @@ func (c *Client) isClaimSigned(claim *ownerClaim, witness int, requestID string,
 	return statement.IsSignedBy(c.policy.Witnesses[witness].Key.PublicKey, c.policy.Log.Name, size, governance.FormatOwnerView(requestID))
 }
 
-// isConclusive reports whether the proof alone shows that the entry owns requestID. Before block
-// version 5, each spelling of a UUID could get its own entry, so another one may outrank it.
+// isConclusive reports whether the proof alone shows that the entry owns requestID.
 func (p *ProvenEntry) isConclusive(requestID string) bool {
-	return !receipt.IsUUID(requestID) || protocol.RankOwner(p.Entry, []byte(requestID)) == 0
+	return protocol.IsConclusiveOwner(p.Entry, []byte(requestID))
 }
 
 // ProveRequestID returns the request or cancellation entry that owns requestID, in any spelling and
