@@ -76,6 +76,13 @@ func TestVersion5BlocksHaveTheResultsOfTheRelease(t *testing.T) {
 			if version := original.GetRulesVersion(); version != protocol.BlockVersion5 {
 				t.Errorf("the log ends under the rules of version %d, expected 5", version)
 			}
+			// Version 6 must not reveal which earlier snapshots a party has restored.
+			original.blockVersion = protocol.BlockVersion6
+			original.applyEnvelopes()
+			restored.applyReleasedBlock(releasedBlock{Version: protocol.BlockVersion6, TimestampMS: original.timestampMS, Envelopes: original.history[len(blocks)].envelopes})
+			if !original.MarshalSnapshot().Equal(restored.MarshalSnapshot()) {
+				t.Error("the first snapshots of version 6 differ")
+			}
 		})
 	}
 }
