@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -38,7 +39,11 @@ func (r *run) newReaders() *readers {
 	keyID := devnet.GetKeyID(r.countLoadKeys())
 	cluster.RequireNoError(r.t, os.WriteFile(r.getPath("bank-keys.txt"), []byte(keyID+"\n"), 0o600))
 	r.newCommand(release, "bank", "init", "--state", "ledger", "--policy", "policy.txt", "--bank", "BANKDEFF", "--keys", "bank-keys.txt", "--no-earlier-payments").RequireSuccess(r.t)
-	return &readers{run: r, keyID: keyID}
+	created := &readers{run: r, keyID: keyID}
+	if result := created.runOutdatedMonitor(); result.ExitCode != 0 {
+		r.t.Fatalf("the first pass of the release's monitor gives %+v, expected exit code 0", result)
+	}
+	return created
 }
 
 // requireOutput requires that a command of v succeeds, and that its stdout has a match of pattern.
@@ -133,14 +138,20 @@ func (r *readers) checkOutdatedCommands() {
 	r.requireOutput(release, r.keyID, "verify", "--policy", "policy.txt", "--payouts", "receipts.jsonl")
 }
 
-// checkOutdatedMonitor requires that the release's monitor reports the payouts from before and after the
-// activation. From version 5 on it skips an unknown rules entry, since the keys' chains do not depend on it.
+// runOutdatedMonitor uses a state that only the release has written.
+func (r *readers) runOutdatedMonitor() cluster.Result {
+	return r.newCommand(release, "monitor", "--policy", "policy.txt", "--state", "outdated-monitor", "--once", "--key", r.keyID).Run(r.t)
+}
+
+// checkOutdatedMonitor requires that the last release's monitor raises an alert at the rules entry, and still reports every payout.
 func (r *readers) checkOutdatedMonitor() {
-	result := r.newCommand(release, "monitor", "--policy", "policy.txt", "--state", "outdated-monitor", "--once", "--key", r.keyID).Run(r.t)
+	result, expectedTexts := r.runOutdatedMonitor(), []string{"ALERT unverified", "this program knows only those up to"}
 	for _, row := range r.payoutRows {
-		if requestID, _, _ := strings.Cut(row, ","); result.ExitCode != 0 || !strings.Contains(result.Stdout, requestID) {
-			r.t.Errorf("the release's monitor gives %+v, expected exit code 0 and payout %s", result, requestID)
-		}
+		requestID, _, _ := strings.Cut(row, ",")
+		expectedTexts = append(expectedTexts, requestID)
+	}
+	if result.ExitCode != 1 || slices.ContainsFunc(expectedTexts, func(text string) bool { return !strings.Contains(result.Stdout, text) }) {
+		r.t.Errorf("the release's monitor gives %+v, expected exit code 1 and each of %q", result, expectedTexts)
 	}
 }
 
