@@ -28,8 +28,7 @@ that goes from version 4 to 6, that would have made the replay diverge. Such fin
 The final size of this index is a multiple of 16, whose root needs only branches.
 
 **A lookup with an incomplete index.** It returned any entry in the asked spelling, as a joiner always had. But a request in another spelling outranks a cancellation, so the
-party could sign that a paid UUID was cancelled. A model found that by reading the code, and `TestIncompleteIndexNamesNoCancellationAsTheOwnerOfAUUID` reproduces it.
-Such a party now answers 503 unless no entry can outrank its match. So a joiner serves no cancellation of a UUID until its backfill ends.
+party [could sign that a paid UUID was cancelled](bugs/partial-index-names-cancellation.md).
 
 **Readiness.** At first, a replica that was still indexing stated version 5 in its heartbeats, until it heard of the activation. That was wrong. Peers refuse stored data to
 a replica that seems too old, and a replica that replays hears no heartbeat. So a joiner that restarted under version 6 got no answers, and never finished its replay.
