@@ -478,3 +478,22 @@ func TestMessageBesideACancellationIsRejected(t *testing.T) {
 	_, err := c.client.Cancel(ctx, "a", testKeyID)
 	requireCode(t, AsError(err), CodeUnavailable)
 }
+
+func TestMessageBesideACancellationIsBlamedAndTheCallRecovers(t *testing.T) {
+	c := startCluster(t)
+	// Each party pads its first result, so the client cannot accept an honest one before it has checked a padded one.
+	for _, id := range protocol.AllParties.ListMembers() {
+		var hasPadded atomic.Bool
+		c.setBehavior(protocol.PartySet(0).With(id), rewriteProofs(func(result *wire.JobResult) {
+			if len(result.Messages) == 1 && !hasPadded.Swap(true) {
+				result.Messages[0] = []byte("padding")
+			}
+		}))
+	}
+	if result, err := c.client.Cancel(t.Context(), "a", testKeyID); err != nil || result.Cancellation == nil {
+		t.Fatalf("got %+v and %v, expected a cancellation", result, err)
+	}
+	if count := c.readMetric("custody_coordinator_faults_total", "invalid_share"); count < 1 || count > protocol.PartyCount {
+		t.Errorf("%v results are blamed, expected 1 to %d", count, protocol.PartyCount)
+	}
+}

@@ -33,6 +33,8 @@ Large calls start one after another, so that an overload refuses whole calls. A 
 | 12,000/s, p99 in three runs | 178 to 249 ms | 162 to 172 ms |
 | 60,000/s in batches of 1,000, p99 of the accepted calls in three runs | 1.0 to 1.5 s | 1.2 to 1.8 s |
 
+A freeze that was submitted 4 s into the first load took 1.95 s, measured once, from the start of `custody governance submit` to its exit. That run signed all 600,000 in 25 s, with a quiet p99 of 1.4 s.
+
 The run of 36 s shared its cores with our builds. The large batches reach only 66 to 91% of the rate of the small ones. All forty calls stop sending after 7 s, and their callers wait for at least a second before the next attempt. The gateways also decode the unsent requests again, on the same cores.
 
 We left the order of frames on a connection as it was, and drop no queued frame. The grant now bounds that queue, and the slowest small call beside a batch of 45 MB took 1.2 s.
@@ -46,7 +48,7 @@ Letting small calls and jobs overtake needs four queues, since a job must follow
 | a leader's proposals | 128 MiB for each leader. An honest leader's block costs at most half of that. | Without a bound, one block of tiny requests costs 450 MB. With one bound for all leaders, a faulty one could use it up. |
 | expired envelopes | 256 MiB. Further ones stay in their quota. | Without a bound, a submitter could fill the memory during an outage. |
 
-With two obstructing parties beside the flood, the slowest envelope of 100 simulated schedules took 2.9 s, and 7 schedules exceeded 2 s. The blocks kept coming. Fetching further ahead did not help.
+With two obstructing parties beside the flood, the slowest envelope of 100 simulated schedules took 2.9 s, and 7 schedules exceeded 2 s. The blocks kept coming. Fetching further ahead did not help. That is [an open bug](bugs/flood-beside-obstructing-parties.md).
 
 ## Clients that ignore their grants
 
@@ -62,4 +64,4 @@ These runs used forty gateways of the previous release. They vary widely, so the
 We kept the last. Delaying the busy answer needs a queue for each connection, and a client does not learn that the party lacks the envelope of its jobs.
 
 Large messages from such gateways still fill the links, and the log then stands for about 9 s at a time, as it did before. Pausing the reads of such a connection gave 14 s. We believe that the sockets' buffers took the whole load.
-A replica cannot keep unrequested bytes off its link, so the remedy there is to upgrade the gateways.
+A replica cannot keep unrequested bytes off its link, so the remedy there is to upgrade the gateways. [The open bug](bugs/ignored-grants-stall-the-log.md) has a later trace.

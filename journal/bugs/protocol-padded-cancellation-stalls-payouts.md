@@ -11,4 +11,4 @@ Status: fixed. Rank 1.
 **Fix.** Such a result is invalid, and its sender is blamed. Every message that the estimate counts now opens a commitment in the log. The other estimate, of a signing result's size, takes the smallest of four results.
 The payouts then had a p99 of 0.18 s.
 
-**Test.** `TestMessageBesideACancellationIsRejected`.
+**Test.** `TestMessageBesideACancellationIsRejected` and `TestMessageBesideACancellationIsBlamedAndTheCallRecovers`.

@@ -29,11 +29,31 @@ func (s *simulation) floodMempools() {
 	}
 }
 
+func runFloodedSchedule(seed uint64) (simCounts, error) {
+	s := newLivenessSchedule(seed)
+	s.isFlooded = true
+	return s.runChecked(seed, s.checkLiveness)
+}
+
 func TestLivenessBesideClientsThatIgnoreTheirGrants(t *testing.T) {
-	runSchedules(t, cmp.Or(*livenessScheduleCount, suite.SelectCount(4, 20)), func(seed uint64) (simCounts, error) {
-		s := newLivenessSchedule(seed)
-		s.isFlooded = true
-		return s.runChecked(seed, s.checkLiveness)
+	runSchedules(t, cmp.Or(*livenessScheduleCount, suite.SelectCount(4, 20)), runFloodedSchedule)
+}
+
+func TestFloodBesideObstructingPartiesKeepsPromisedLatency(t *testing.T) {
+	suite.RequireFull(t)
+	t.Parallel()
+	suite.ExpectFailure(t, suite.KnownBug{Name: "flood-beside-obstructing-parties"}, func() error {
+		// The search ends at the first slow schedule. About one in 14 is slow.
+		for seed := uint64(1); seed <= 100; seed++ {
+			counts, err := runFloodedSchedule(seed)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if counts.maxLatency >= promisedLatency {
+				return fmt.Errorf("an envelope of seed %d took %s, the promise is under %s", seed, counts.maxLatency, promisedLatency)
+			}
+		}
+		return nil
 	})
 }
 
