@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/charmap"
@@ -61,7 +62,7 @@ func mayContainMarker(id string) bool {
 func checkMissingID(id string) error {
 	isFiller := len(id) >= len("XXX") && strings.Trim(id, "0Xx{-}") == ""
 	// PHP, Ruby and the shell format a missing value as nothing, which leaves only the prefix.
-	isBarePrefix := strings.TrimRight(id, "-_:/") != id && !hasIrregularPart(id)
+	isBarePrefix := strings.TrimRight(id, "-_:/") != id && (!hasIrregularPart(id) || !strings.ContainsFunc(id, unicode.IsDigit) && !isRandomToken(id))
 	switch {
 	case isFiller, account.IsPlaceholder(id):
 		return newChangedIDError(id, "marks a missing value")
