@@ -13,6 +13,7 @@ import (
 	"github.com/purlane/custody/internal/payoutfile"
 	"github.com/purlane/custody/internal/verify/reconcile"
 	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/suite"
 )
 
 func TestRefusedRowYieldsToItsCorrection(t *testing.T) {
@@ -75,6 +76,30 @@ func TestRefusedRowYieldsToItsCorrection(t *testing.T) {
 	} {
 		_, err := findMessage(text)
 		assert.CheckErrorText(t, err, cause)
+	}
+}
+
+func TestRowRefusedForItsDateKeyOrReplacesYieldsToItsCorrection(t *testing.T) {
+	const corrected = `{"request_id":"order-1","key_id":"key-0","amount":"10.00","currency":"EUR","executing_bank":"BANKDEFF",` +
+		`"beneficiary":"Example Ltd","account":"DE89370400440532013000","pay_by":"2999-01-15"}` + "\n"
+	for name, refused := range map[string]string{
+		"past pay_by":     strings.Replace(corrected, "2999", "2020", 1),
+		"unknown key":     strings.Replace(corrected, "key-0", "no-such-key", 1),
+		"absent replaces": strings.Replace(corrected, "}", `,"replaces":"never-logged"}`, 1),
+	} {
+		t.Run(name, func(t *testing.T) {
+			readRows := func(text string) error {
+				return newExpectedReader(payoutfile.ReadOptions{})(t.Context(), strings.NewReader(text), func(string, [sha256.Size]byte, bool) {})
+			}
+			assert.RequireNoError(t, errors.Join(readRows(refused), readRows(corrected)))
+			suite.ExpectFailure(t, suite.KnownBug{Name: "refused-row-conflicts-with-correction"}, func() error {
+				err := readRows(refused + corrected)
+				if err != nil {
+					assert.CheckErrorText(t, err, "different content")
+				}
+				return err
+			})
+		})
 	}
 }
 
