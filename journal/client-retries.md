@@ -22,6 +22,8 @@ The duration decides and not the kind of error, because Node's connect timeout o
 We rejected two other rules without building them. A mark that expires after 15 s would send new payouts back after the next refusal, for as long as the outage lasts. A ban until then would leave no attempt within the 30 s if the other gateway is down and the stalled one has recovered.
 So the mark lasts until a call to that gateway succeeds or fails quickly, and it changes only the order. A request prefers the others for 8 s or half of its remaining time, and goes to the stalled gateway at once if they can take it only later.
 
+We first kept new requests where they were if all other gateways were marked. That was wrong, because a recovered gateway gets no call that would clear its mark, so [a later stall of the other one kept them there](bugs/money-clients-stay-on-second-stalled-gateway.md). A stall now always moves them.
+
 ## When an attempt ends
 
 A deadline for the whole call fails large batches on a slow link, and a timeout for each read never ends a trickle. Both clients now require 64 KiB in each 15 s, so 16 calls need 0.56 Mbit/s.

@@ -82,7 +82,7 @@ func TestClientsWithFaultyGateways(t *testing.T) {
 			"early closing": checkEarlyClosing, "concurrent halves": checkConcurrentHalves, "unencodable request": checkUnencodableRequest,
 			"slow retries": checkSlowRetries, "documented errors": checkDocumentedErrors, "repeated type": checkRepeatedType,
 			"refusals beside stalled gateway": checkRefusalsBesideStalledGateway, "recovered gateway": checkRecoveredGateway,
-			"failed lookup": checkFailedLookup, "invalid body": checkInvalidBody,
+			"failed lookup": checkFailedLookup, "invalid body": checkInvalidBody, "second stalled gateway": checkSecondStalledGateway,
 		} {
 			group.Go(func() { t.Run(name, func(t *testing.T) { check(t, client) }) })
 		}
@@ -143,6 +143,27 @@ func checkRecoveredGateway(t *testing.T, client driver) {
 		}
 	})
 	checkReceipts(t, client, newMessageScript(1, "m", recovering, startScriptedGateway(t, "503 unavailable").url))
+}
+
+// checkSecondStalledGateway stalls one call at each gateway in turn. A request that is queued during the second stall must go to the first gateway.
+func checkSecondStalledGateway(t *testing.T, client driver) {
+	startGateway := func(callCount *atomic.Int64, stalledCallNumber int64) string {
+		return startBatchServer(t, func(response http.ResponseWriter, requests []payoutFields) {
+			if callCount.Add(1) == stalledCallNumber {
+				time.Sleep(9 * time.Second)
+				response.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			writeReceipts(response, requests)
+		})
+	}
+	var firstCallCount, secondCallCount atomic.Int64
+	input := newMessageScript(3, "m", startGateway(&firstCallCount, 1), startGateway(&secondCallCount, 2))
+	input.MaxConcurrentCalls, input.Calls[1].AwaitsEarlierCalls, input.Calls[2].Delay = 1, true, 2
+	checkReceipts(t, client, input)
+	if count := secondCallCount.Load(); count != 2 {
+		t.Errorf("the second gateway got %d calls, expected 2: one retry and the stalled call", count)
+	}
 }
 
 // checkFailedLookup expects a new request at the first gateway, after a lookup has failed there and been refused by the second.

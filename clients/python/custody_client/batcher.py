@@ -43,9 +43,10 @@ class Gateways:
         return [(first_index + offset) % self.count for offset in range(self.count)]
 
     def advance_preferred_index(self, failed_index: int) -> None:
-        """Skips the stalled gateways. If only those remain, a retry must succeed at one of them first."""
+        """Skips the stalled gateways. If only those remain, it advances only if failed_index is stalled too."""
         if self.preferred_index == failed_index:
-            self.preferred_index = next((index for index in self.list_indexes(failed_index + 1) if index not in self.stalled_indexes), failed_index)
+            default_index = (failed_index + 1) % self.count if failed_index in self.stalled_indexes else failed_index
+            self.preferred_index = next((index for index in self.list_indexes(failed_index + 1) if index not in self.stalled_indexes), default_index)
 
 
 @dataclass(frozen=True)

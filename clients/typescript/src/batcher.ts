@@ -23,10 +23,11 @@ export class Gateways {
     return Array.from({ length: this.count }, (_, offset) => (firstIndex + offset) % this.count);
   }
 
-  /** Skips the stalled gateways. If only those remain, a retry must succeed at one of them first. */
+  /** Skips the stalled gateways. If only those remain, it advances only if failedIndex is stalled too. */
   advancePreferredIndex(failedIndex: number): void {
     if (this.preferredIndex !== failedIndex) return;
-    this.preferredIndex = this.listIndexes(failedIndex + 1).find((index) => !this.stalledIndexes.has(index)) ?? failedIndex;
+    const defaultIndex = this.stalledIndexes.has(failedIndex) ? (failedIndex + 1) % this.count : failedIndex;
+    this.preferredIndex = this.listIndexes(failedIndex + 1).find((index) => !this.stalledIndexes.has(index)) ?? defaultIndex;
   }
 }
 
