@@ -263,10 +263,10 @@ func (a *acceptance) inspectLine(line *receiptfile.Line) inspection {
 	if result.payout, result.Reason = parseLoggedPayout(&line.Receipt); result.Reason != nil {
 		return result
 	}
-	result.payout.record = line.Receipt.BuildRecord()
+	result.payout.record, result.payout.isReturned = line.Receipt.BuildRecord(), a.ledger.isReturned(signed.RequestID)
 	result.familyReason, result.err = a.checkLineFamily(result.payout, line.Receipt.Replaced)
 	result.Reason = a.rules.checkPayout(result.payout, &line.Receipt, a.ledger.getTime())
-	if result.Reason == nil && result.err == nil && result.payout.Replaces != "" {
+	if result.Reason == nil && result.err == nil && result.payout.Replaces != "" && !result.payout.isReturned {
 		result.Reason, result.err = a.checkSubmitter(result.payout, line.Receipt.Replaced)
 	}
 	if result.Reason == nil && result.familyReason == nil {
@@ -337,7 +337,7 @@ func (a *acceptance) decideLine(line *receiptfile.Line, result *inspection) erro
 		if payBy := result.payout.PayBy; payBy != "" {
 			a.batch.PayBy = min(payBy, cmp.Or(a.batch.PayBy, payBy))
 		}
-		result.Batch, result.IsReturned = a.batch.Number, a.ledger.isReturned(result.RequestID)
+		result.Batch, result.IsReturned = a.batch.Number, result.payout.isReturned
 		if result.IsReturned {
 			// The line stays in the batch, so that the history hash covers the payout and the index has its family.
 			a.omittedIDs, result.Verdict = append(a.omittedIDs, result.RequestID), AcceptedEarlier

@@ -18,12 +18,16 @@ func addSubmitter(submitterID string) governance.Operation {
 	return governance.AddSubmitter(submitterID, protocoltest.GetPublicKey(protocoltest.DeriveKey(submitterID)))
 }
 
-// FetchGovernanceState gives each submitter of the log no prefix.
+// FetchGovernanceState gives each submitter of the log no prefix, except that "restricted" has "r-".
 func (s *service) FetchGovernanceState(context.Context, receipt.Checkpoint, protocol.Digest) (*governance.State, error) {
 	entries, submitterIDs := s.ListSetUpEntries(), []string{logtest.SubmitterID}
 	for _, entry := range s.entries {
 		if submitterID := string(parseEntry(entry).SubmitterID); !slices.Contains(submitterIDs, submitterID) {
-			entries, submitterIDs = append(entries, s.ApproveProposal(addSubmitter(submitterID))...), append(submitterIDs, submitterID)
+			operations := []governance.Operation{addSubmitter(submitterID)}
+			if submitterID == "restricted" {
+				operations = append(operations, governance.SetPrefix(submitterID, "r-"))
+			}
+			entries, submitterIDs = append(entries, s.ApproveProposal(operations...)...), append(submitterIDs, submitterID)
 		}
 	}
 	var checker governance.Checker

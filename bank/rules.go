@@ -24,6 +24,8 @@ type loggedPayout struct {
 	firstLogTime time.Time
 	// record is the payout's line of a batch. Only Accept sets it.
 	record []byte
+	// isReturned means that the payout's return precedes its acceptance, so that its batch omits it. Only Accept sets it.
+	isReturned bool
 }
 
 func parseLoggedPayout(signed *receipt.Receipt) (*loggedPayout, error) {
@@ -119,19 +121,27 @@ func (r *rules) checkInstruction(payout *receipt.Payout) error {
 	return nil
 }
 
-// checkPayout returns the reason to reject payout, whose authentic receipt is signed.
-func (r *rules) checkPayout(payout *loggedPayout, signed *receipt.Receipt, now time.Time) error {
-	if err := r.checkOwnership(payout); err != nil {
-		return err
-	}
+// checkPayable returns the reason why the bank cannot pay payout at now.
+func (r *rules) checkPayable(payout *loggedPayout, now time.Time) error {
 	if void := r.voids.FindVoid(&payout.entry); void != nil {
 		return fmt.Errorf("payout is void: %s", void)
 	}
 	if err := payout.CheckDate(now); err != nil {
 		return err
 	}
-	if err := r.checkExecutable(&payout.Payout, payout.record); err != nil {
+	return r.checkExecutable(&payout.Payout, payout.record)
+}
+
+// checkPayout returns the reason to reject payout, whose authentic receipt is signed.
+func (r *rules) checkPayout(payout *loggedPayout, signed *receipt.Receipt, now time.Time) error {
+	if err := r.checkOwnership(payout); err != nil {
 		return err
+	}
+	// A returned payout is never paid, but its complete line must reach a batch, so that the ledger knows its family.
+	if !payout.isReturned || payout.LacksInstruction() {
+		if err := r.checkPayable(payout, now); err != nil {
+			return err
+		}
 	}
 	switch {
 	case payout.Replaces == "":

@@ -14,6 +14,7 @@ import (
 	"github.com/purlane/custody/internal/iso20022/isotest"
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/platform/durable/durabletest"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )
@@ -183,6 +184,50 @@ func TestRecoveredLedgerOmitsReturnedPayoutOfLostBatch(t *testing.T) {
 				t.Errorf("the next successor lists %q, expected no batch", readListedIDs(batches))
 			}
 			b.checkOutcome(b.signReplacement("third", withheld), accepted)
+		}
+	}
+}
+
+func TestRecoveredLedgerKeepsFamilyOfUnpayableReplacement(t *testing.T) {
+	const unusualAccount = "SE1234567"
+	for _, reason := range []string{"void", "expired", "unusual account", "prefix"} {
+		for _, fileSize := range []int{1, 100} {
+			t.Run(fmt.Sprint(reason, "/", fileSize), func(t *testing.T) {
+				lost := newService(t).createBank(t, ownBank, ownKeys)
+				b, first := lost.copyLedger(), lost.signPayout("first")
+				stopped := lost.signReplacement("stopped", first, setPayBy("2040-03-01"), func(p *receipt.Payout) {
+					if reason == "unusual account" {
+						p.Account = unusualAccount
+					}
+				})
+				if reason == "prefix" {
+					lost.RulesVersion = protocol.BlockVersion5
+					stopped = lost.signAs("restricted", "r-1", func(p *receipt.Payout) { p.Replaces = "first" })
+					stopped.Replaced = first
+				}
+				receipts, logSize := []*receipt.Receipt{stopped, first, lost.signReplacement("early", first)}, uint64(len(b.leaves))
+				switch reason {
+				case "void":
+					b.voidPayouts("backend", parseLogTime(stopped))
+				case "expired":
+					b.now = b.now.AddDate(0, 0, 1)
+				}
+				// Without a return, the rules reject the replacement.
+				if result := assert.RequireValue(lost.acceptExactly(AcceptOptions{}, stopped)); result.RejectedCount != 1 {
+					t.Fatalf("the result without a return is %+v, expected a rejection", result)
+				}
+
+				assert.RequireValue(b.returnWithOptions(0, ReturnOptions{LogSize: logSize}, stopped.RequestID))
+				for file := range slices.Chunk(receipts, fileSize) {
+					if listedIDs := readListedIDs(assert.RequireValue(b.acceptExactly(AcceptOptions{}, file...)).Batches); listedIDs != "" {
+						t.Fatalf("the ledger lists %q, expected no payout", listedIDs)
+					}
+				}
+				b.checkOutcomes([]*receipt.Receipt{stopped, first}, earlier, fmt.Sprintf("before the return of %q", stopped.RequestID))
+				if reason != "void" {
+					b.checkOutcome(b.signReplacement("late", first), accepted)
+				}
+			})
 		}
 	}
 }

@@ -36,6 +36,9 @@ A recovered ledger can lack the unbooked batch of a returned payout.
 | Write an empty batch for each return | It follows the unbooked batch, so the payment system has its hash no earlier. |
 | **Record the return, and omit the payout from the batch that gets it** | Chosen. The result equals that of an ordinary omission. |
 
+At first the payout had to meet all rules again, so a void or expired replacement reached no batch, and the ledger [paid its first payout](bugs/money-recovery-pays-superseded-payout.md) after all.
+A journal record of the family would also have stopped that, but no hash would cover it.
+
 No check can notice a forgotten return before that booking. The backup, the payment system's hash and the log are then the same as if the bank had never recorded it.
 So the guide has the bank back up after a return, and tell the platform only after the booking.
 
