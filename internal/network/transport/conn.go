@@ -93,6 +93,8 @@ type Conn struct {
 
 	enqueued chan struct{}
 	dequeued chan struct{}
+	// flushTimer wakes the writer for deferred frames.
+	flushTimer *time.Timer
 
 	mutex   sync.Mutex // guards the fields below
 	limits  Limits
@@ -106,6 +108,8 @@ type Conn struct {
 	urgentBytes int
 	// marker, unless 0, is sent before the queued frames.
 	marker uint32
+	// flushAt is when flushTimer fires. It is zero unless a deferred frame is queued.
+	flushAt time.Time
 }
 
 // newConn starts a connection on its first stripe. The connection ends with ctx.
@@ -117,6 +121,7 @@ func (i *Identity) newConn(ctx context.Context, first *stripe) *Conn {
 		roundTrip:    i.measureRoundTrip(first.socket),
 		enqueued:     make(chan struct{}, 1),
 		dequeued:     make(chan struct{}, 1),
+		flushTimer:   time.NewTimer(math.MaxInt64),
 	}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	c.reader = chunkReader{conn: c, current: first, arrivals: make(chan *stripe, maxStripeCount)}
@@ -194,31 +199,31 @@ func encodeMessage(message proto.Message, obtainBuffer func(size int) frameBuffe
 
 // Send is SendFrame for the encoding of message.
 func (c *Conn) Send(message proto.Message) {
-	c.enqueueFrame(&c.queue, encodeMessage(message, borrowBuffer))
+	c.enqueueFrame(&c.queue, encodeMessage(message, borrowBuffer), 0)
 }
 
 // SendFrame queues frame without blocking; the caller must not modify it
 // afterwards. A full queue or an oversized frame ends the connection, which the
 // receiving goroutine observes.
-func (c *Conn) SendFrame(frame []byte) { c.enqueueFrame(&c.queue, frameBuffer{data: frame}) }
+func (c *Conn) SendFrame(frame []byte) { c.enqueueFrame(&c.queue, frameBuffer{data: frame}, 0) }
 
 // SendUrgentFrame is SendFrame, but frame may overtake earlier frames that are not urgent.
 func (c *Conn) SendUrgentFrame(frame []byte) {
-	c.enqueueFrame(&c.urgentQueue, frameBuffer{data: frame})
+	c.enqueueFrame(&c.urgentQueue, frameBuffer{data: frame}, 0)
 }
 
-func (c *Conn) enqueueFrame(queue *[]frameBuffer, frame frameBuffer) {
+func (c *Conn) enqueueFrame(queue *[]frameBuffer, frame frameBuffer, maxDelay time.Duration) {
 	if len(frame.data) > c.lane.GetMaxFrameSize() {
 		c.cancel(fmt.Errorf("outgoing frame has %d bytes, the limit of %s is %d", len(frame.data), c.lane, c.lane.GetMaxFrameSize()))
 		return
 	}
-	if onEnqueue := c.appendFrame(queue, frame); onEnqueue != nil {
+	if onEnqueue := c.appendFrame(queue, frame, maxDelay); onEnqueue != nil {
 		onEnqueue()
 	}
 }
 
 // appendFrame returns Limits.OnEnqueue if it has queued frame.
-func (c *Conn) appendFrame(queue *[]frameBuffer, frame frameBuffer) (onEnqueue func()) {
+func (c *Conn) appendFrame(queue *[]frameBuffer, frame frameBuffer, maxDelay time.Duration) (onEnqueue func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.ctx.Err() != nil {
@@ -237,7 +242,7 @@ func (c *Conn) appendFrame(queue *[]frameBuffer, frame frameBuffer) (onEnqueue f
 	}
 	*queue = append(*queue, frame)
 	c.queuedBytes += getQueueCost(frame.data)
-	wait.SendSignal(c.enqueued)
+	c.wakeWriter(maxDelay)
 	return c.limits.OnEnqueue
 }
 
@@ -256,6 +261,7 @@ func (c *Conn) takeFrames(frames []frameBuffer) (taken []frameBuffer, cost int, 
 	taken, marker = append(append(frames, c.urgentQueue...), c.queue[:count]...), c.marker
 	c.urgentQueue, c.queue, c.marker = removeFrames(c.urgentQueue, len(c.urgentQueue)), removeFrames(c.queue, count), 0
 	c.urgentBytes = 0
+	c.stopFlushTimer()
 	return taken, cost, marker
 }
 

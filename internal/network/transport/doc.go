@@ -32,6 +32,9 @@
 // envelopes, overtakes queued frames. Jobs and pings must still advance while envelopes saturate
 // the link, so the other frames get at least 1/urgentShareDivisor of the urgent bytes.
 //
+// A deferred frame waits for a stated time, unless another frame is sent first. A packet costs far
+// more CPU time than a small frame, so the frames of one envelope share as few as they can.
+//
 // The frames form one byte stream, which is cut into chunks. A chunk is a 4-byte sequence number, a
 // 4-byte length and the payload. One without payload is a probe.
 //

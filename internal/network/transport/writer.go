@@ -47,6 +47,7 @@ func (w *chunkWriter) writeFrames() error {
 		case <-w.conn.ctx.Done():
 			return nil
 		case <-w.conn.enqueued:
+		case <-w.conn.flushTimer.C:
 		case <-pollTimer:
 		case <-probeTimer:
 			probeTimer, hasUnacknowledged = nil, w.sendProbes()
