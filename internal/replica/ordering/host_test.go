@@ -37,11 +37,13 @@ var (
 
 // cluster runs hosts on real stores, joined by channels.
 type cluster struct {
-	t       *testing.T
+	t       testing.TB
 	parties [protocol.PartyCount + 1]party
 	// observer, unless nil, sees what the parties release.
 	observer         *outputObserver
 	supportsNewRules atomic.Bool
+	// linkDelay is the time.Duration that each frame takes.
+	linkDelay atomic.Int64
 }
 
 type party struct {
@@ -67,8 +69,13 @@ func (m memoryMesh) Send(peers protocol.PartySet, frame []byte) {
 
 func (m memoryMesh) SendWait(peer protocol.PartyID, frame []byte) bool {
 	m.cluster.observer.observeFrame(m.sender, m.lane, frame)
+	dueAt := time.Now().Add(time.Duration(m.cluster.linkDelay.Load()))
+	deliver := func(receiver *Host) {
+		time.Sleep(time.Until(dueAt))
+		m.cluster.checkNoError(m.deliver(receiver, frame))
+	}
 	select {
-	case m.cluster.parties[peer].inbox <- func(receiver *Host) { m.cluster.checkNoError(m.deliver(receiver, frame)) }:
+	case m.cluster.parties[peer].inbox <- deliver:
 		return true
 	default:
 		return false
@@ -83,10 +90,10 @@ func (c *cluster) checkNoError(err error) {
 }
 
 // startCluster runs parties 1 to 5, so that each is needed, and adds the submitter "backend".
-func startCluster(t *testing.T) *cluster { return startObservedCluster(t, nil) }
+func startCluster(t testing.TB) *cluster { return startObservedCluster(t, nil) }
 
 // startObservedCluster runs the parties on the disks of observer, unless that is nil.
-func startObservedCluster(t *testing.T, observer *outputObserver) *cluster {
+func startObservedCluster(t testing.TB, observer *outputObserver) *cluster {
 	c := &cluster{t: t, observer: observer}
 	for id := protocol.PartyID(1); id <= protocol.Quorum; id++ {
 		c.parties[id].directory, c.parties[id].inbox = t.TempDir(), make(chan func(*Host), 1<<14)
