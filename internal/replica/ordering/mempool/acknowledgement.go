@@ -118,9 +118,11 @@ func (c *Core) updateReadiness(target *entry) {
 	c.penalizeLateness(target)
 }
 
-// flushAcknowledgements sends at most four messages in a grace period.
+// getAcknowledgementTime allows at most four messages with acknowledgements in a grace period.
+func (c *Core) getAcknowledgementTime() instant { return c.acknowledgedAt + c.getGracePeriod()/4 }
+
 func (c *Core) flushAcknowledgements() {
-	if len(c.unsent) > 0 && c.hasReached(c.acknowledgedAt+c.getGracePeriod()/4) {
+	if len(c.unsent) > 0 && c.hasReached(c.getAcknowledgementTime()) {
 		c.output.Messages = append(c.output.Messages, Message{To: protocol.AllParties.Without(c.self), Acknowledgements: c.unsent})
 		c.unsent, c.acknowledgedAt = nil, c.now
 	}

@@ -83,7 +83,8 @@ func (c *Core) AddVerified(envelope *protocol.Envelope, source protocol.PartyID,
 	c.peers[source].overdue = nil
 	c.holdEnvelope(target, envelope, source, verification.EffectKey, verification.Resolution)
 	if target.isPending() {
-		c.unspooled = append(c.unspooled, target)
+		c.spooling.unspooled = append(c.spooling.unspooled, target)
+		c.spooling.isUrgent = c.spooling.isUrgent || target.isProposed
 	}
 	return nil
 }
@@ -149,28 +150,5 @@ func (c *Core) holdEnvelope(target *entry, envelope *protocol.Envelope, source p
 	if target.isPending() {
 		c.accepted, c.hasPayloadChange = append(c.accepted, target), true
 		c.updateReadiness(target)
-	}
-}
-
-// TakeUnspooled returns the accepted envelopes that the host must make durable
-// and then pass to MarkSpooled. The host calls it whenever its spool is idle.
-func (c *Core) TakeUnspooled() []*protocol.Envelope {
-	var envelopes []*protocol.Envelope
-	for _, target := range c.unspooled {
-		if target.isPending() {
-			envelopes = append(envelopes, target.envelope)
-		}
-	}
-	c.unspooled = nil
-	return envelopes
-}
-
-// MarkSpooled reports that the result of TakeUnspooled is durable.
-func (c *Core) MarkSpooled(envelopes []*protocol.Envelope) {
-	for _, envelope := range envelopes {
-		if target := c.entries[envelope.Digest]; target != nil && target.envelope != nil && target.isPending() {
-			target.isSpooled = true
-			c.acknowledgeIfDue(target)
-		}
 	}
 }

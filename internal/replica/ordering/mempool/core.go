@@ -154,9 +154,9 @@ type Core struct {
 	peers                    [protocol.PartyCount + 1]peer
 
 	entries map[protocol.Digest]*entry
-	// accepted and ready are in the order of acceptedAt and of readyAt. Like
-	// unspooled, they may still list entries that are no longer pending.
-	accepted, ready, unspooled []*entry
+	// accepted and ready are in the order of acceptedAt and of readyAt.
+	// They may still list entries that are no longer pending.
+	accepted, ready []*entry
 	// prunedReadyCount is the number of entries that have left the front of ready.
 	prunedReadyCount int
 	// proven has the envelopes that had three acknowledgements before they arrived.
@@ -186,6 +186,7 @@ type Core struct {
 	// visitCount counts the entries that scans have visited, so that tests can bound the work.
 	visitCount int
 
+	spooling    spooling
 	quotas      quotas
 	chain       chain
 	activations activations
@@ -255,6 +256,9 @@ func (c *Core) TakeOutput() Output {
 	c.advancePacer()
 	c.deliverBlocks()
 	c.flushAcknowledgements()
+	if len(c.spooling.unspooled) > 0 {
+		c.hasReached(c.getSpoolTime())
+	}
 	c.repeatMatchQueries()
 	c.fetchMissing()
 	output := c.output

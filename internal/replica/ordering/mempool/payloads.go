@@ -248,6 +248,8 @@ func (c *Core) addProposal(ancestors []*protocol.Block, block *protocol.Block, l
 		target.isProposed = true
 		if target.envelope == nil {
 			target.proposer = leader
+		} else if !target.isSpooled && len(c.spooling.unspooled) > 0 {
+			c.spooling.isUrgent = true
 		}
 		if target.fetch.refused.cost > 0 {
 			target.fetch.retryAt = 0

@@ -18,6 +18,9 @@ import (
 // segmentSize bounds the expired envelopes that a start reads, to twice this size.
 const segmentSize = 4 << 20
 
+// A write ends with the record that reaches minWriteSize, because the log keeps a buffer as large as its largest write.
+const minWriteSize = 128 << 10
+
 // maxPreloadBytes bounds the memory of the records that Open reads, apart from one segment.
 const maxPreloadBytes = 8 * segmentSize
 
@@ -178,11 +181,15 @@ func (s *Spool) Write(envelopes []*protocol.Envelope, durableTimeMS uint64) erro
 			return err
 		}
 	}
-	// One write for each, because the log keeps a buffer as large as its largest write.
-	for _, envelope := range envelopes {
-		s.current.notAfterMS = max(s.current.notAfterMS, envelope.NotAfterMS)
-		s.recordBuffer = appendRecord(s.recordBuffer[:0], envelope)
-		if err := s.current.log.Append(s.recordBuffer); err != nil {
+	for len(envelopes) > 0 {
+		var records [][]byte
+		for s.recordBuffer = s.recordBuffer[:0]; len(envelopes) > 0 && len(s.recordBuffer) < minWriteSize; envelopes = envelopes[1:] {
+			start := len(s.recordBuffer)
+			s.recordBuffer = appendRecord(s.recordBuffer, envelopes[0])
+			records = append(records, s.recordBuffer[start:])
+			s.current.notAfterMS = max(s.current.notAfterMS, envelopes[0].NotAfterMS)
+		}
+		if err := s.current.log.Append(records...); err != nil {
 			return err
 		}
 	}

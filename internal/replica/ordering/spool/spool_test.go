@@ -168,3 +168,18 @@ func TestSpoolContinuesAfterItsDirectoryIsDeleted(t *testing.T) {
 	assert.RequireNoError(t, s.Close())
 	requireRestored(t, directory, expected...)
 }
+
+func TestBatchOfSeveralWritesIsRestored(t *testing.T) {
+	directory := t.TempDir()
+	s, _ := openSpool(directory)
+	var envelopes []*protocol.Envelope
+	var expected []uint64
+	for i, size := range []int{1, 100, minWriteSize, minWriteSize / 2, 10, minWriteSize / 2, 1} {
+		envelopes = append(envelopes, assert.RequireValue(protocol.ParseEnvelope(protocol.WrapBody(protocol.KindCeremony, time.UnixMilli(int64(i+1)), make([]byte, size)))))
+		expected = append(expected, uint64(i+1))
+	}
+	if err := errors.Join(s.Write(envelopes, 0), s.Close()); err != nil {
+		t.Fatal(err)
+	}
+	requireRestored(t, directory, expected...)
+}
