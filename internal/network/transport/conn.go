@@ -56,7 +56,7 @@ type Limits struct {
 	// OnFrameHeader, if not nil, gets the size in bytes of each incoming frame before
 	// its buffer is allocated. It runs on the receiving goroutine.
 	OnFrameHeader func(frameSize int)
-	// OnEnqueue, if not nil, runs on the sending goroutine after it has queued a frame.
+	// OnEnqueue, if not nil, runs on the sending goroutine after it has queued a frame, if more than dequeueBytes are then queued.
 	OnEnqueue func()
 }
 
@@ -90,6 +90,10 @@ type Conn struct {
 	// The writer sets isCongested and backlogDuration.
 	isCongested     atomic.Bool
 	backlogDuration atomic.Int64
+
+	// collectsFrames lets the runnable goroutines queue their frames before a write. The scheduler would otherwise
+	// run the writer after each of them. It is for a replica's connection to a signer, whose jobs all wake at one checkpoint.
+	collectsFrames atomic.Bool
 
 	enqueued chan struct{}
 	dequeued chan struct{}
@@ -222,7 +226,7 @@ func (c *Conn) enqueueFrame(queue *[]frameBuffer, frame frameBuffer, maxDelay ti
 	}
 }
 
-// appendFrame returns Limits.OnEnqueue if it has queued frame.
+// appendFrame returns Limits.OnEnqueue if that must run.
 func (c *Conn) appendFrame(queue *[]frameBuffer, frame frameBuffer, maxDelay time.Duration) (onEnqueue func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -243,6 +247,9 @@ func (c *Conn) appendFrame(queue *[]frameBuffer, frame frameBuffer, maxDelay tim
 	*queue = append(*queue, frame)
 	c.queuedBytes += getQueueCost(frame.data)
 	c.wakeWriter(maxDelay)
+	if c.queuedBytes <= dequeueBytes {
+		return nil
+	}
 	return c.limits.OnEnqueue
 }
 

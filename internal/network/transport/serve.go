@@ -98,6 +98,7 @@ func (s *server) serveSocket(ctx context.Context, tcpConn net.Conn) error {
 	accepted.socket.enableReadBuffer()
 	conn := s.identity.newConn(ctx, accepted)
 	conn.leaveHandshakes = leaveHandshakes
+	conn.collectsFrames.Store(conn.lane == LaneSigner)
 	defer conn.Close()
 	if lanes[conn.lane].maxConnectionsPerKey > 0 {
 		s.accepted.addConnection(conn)

@@ -3,6 +3,7 @@ package transport
 import (
 	"encoding/binary"
 	"net"
+	"runtime"
 	"slices"
 	"time"
 
@@ -47,6 +48,9 @@ func (w *chunkWriter) writeFrames() error {
 		case <-w.conn.ctx.Done():
 			return nil
 		case <-w.conn.enqueued:
+			if w.conn.collectsFrames.Load() && w.conn.GetQueuedBytes() < dequeueBytes {
+				runtime.Gosched()
+			}
 		case <-w.conn.flushTimer.C:
 		case <-pollTimer:
 		case <-probeTimer:
