@@ -25,7 +25,7 @@ type AcceptOptions struct {
 	LastBatch int
 	// HistoryHash is what GetHistoryHash gave for LastBatch, from the same records. It reveals a backup that has
 	// other batches, refusals or key lists under the same numbers. A LastBatch above 0 needs either the hash,
-	// or the statement HasNoHistoryHash, which the journal records.
+	// or the statement HasNoHistoryHash, which the journal records. The marks of FormatReturnMarks follow the hash.
 	HistoryHash      string
 	HasNoHistoryHash bool
 	// UnbookedBatches states that the payment system has not booked these batches, and has discarded every copy
@@ -143,7 +143,7 @@ func (l *Ledger) Accept(ctx context.Context, receipts io.Reader, options AcceptO
 		a.batch.removeFile()
 		return &a.result, nil
 	}
-	var change record
+	change := record{Listed: &listing{a.batch.Number, a.openedSize}}
 	if len(a.omittedIDs) > 0 {
 		change.Omitted = &omission{a.batch.Number, a.omittedIDs}
 	}
@@ -179,6 +179,10 @@ func (l *Ledger) startRun(ctx context.Context, options *AcceptOptions, result *R
 	}
 	if err = view.omitStoppedPayouts(options, l.computePosition(state)); err == nil {
 		result.Batches, err = l.listBookableBatches(options.LastBatch)
+	}
+	// A batch that an earlier run has stated to be booked is not paid by this listing.
+	if firstBatch := l.lastBooked + 1; err == nil && firstBatch <= l.getLastBatch() && l.getBatch(firstBatch).listedLogSize < view.openedSize {
+		err = l.commitRecords(record{Listed: &listing{firstBatch, view.openedSize}})
 	}
 	if err != nil {
 		view.closeLog()

@@ -114,15 +114,33 @@ func (l *Ledger) computePayoutSum() (sum idSum, err error) {
 
 // GetHistoryHash returns 64 hexadecimal digits that cover the import, the key list, and all batches, refusals and omissions
 // up to the batch with this number. It returns "" unless this ledger has written that batch, or has verified its hash in Create.
+// The digits never change. If the ledger has stopped a payout of a later batch, its mark follows them: see FormatReturnMarks.
 func (l *Ledger) GetHistoryHash(number int) string {
+	digits := l.getHistoryDigits(number)
+	if digits == "" {
+		return ""
+	}
+	return digits + l.buildReturnMarks(l.listStoppedIDs(number-l.batches[0].Number)).String()
+}
+
+func (l *Ledger) getHistoryDigits(number int) string {
 	if ordinal := number - l.batches[0].Number; ordinal > 0 && ordinal < len(l.batches) || ordinal == 0 && l.hasVerifiedImport {
 		return l.batches[ordinal].historyHash
 	}
 	return ""
 }
 
-// parseHistoryHash returns nil if the batch with this number needs no hash, or if isAbsenceStated is true.
-func parseHistoryHash(number int, text string, isAbsenceStated bool) ([]byte, error) {
+// parseHistoryHash returns no hash if the batch with this number needs none, or if isAbsenceStated is true.
+func parseHistoryHash(number int, text string, isAbsenceStated bool) (hash []byte, marks returnMarks, err error) {
+	digits, marks, err := cutReturnMarks(text)
+	if err != nil {
+		return nil, nil, err
+	}
+	hash, err = parseHistoryDigits(number, digits, isAbsenceStated)
+	return hash, marks, err
+}
+
+func parseHistoryDigits(number int, text string, isAbsenceStated bool) ([]byte, error) {
 	hash, err := hex.DecodeString(text)
 	switch {
 	case text != "" && isAbsenceStated:
@@ -143,17 +161,22 @@ func parseHistoryHash(number int, text string, isAbsenceStated bool) ([]byte, er
 // recordLastBooked compares the payment system's history with the ledger's, and records what options states about it.
 // It requires that verifyBatches accepts options.LastBatch.
 func (l *Ledger) recordLastBooked(options *AcceptOptions) error {
-	number, actual := options.LastBatch, l.GetHistoryHash(options.LastBatch)
+	number, actual := options.LastBatch, l.getHistoryDigits(options.LastBatch)
 	if number > 0 && actual == "" && !options.HasNoHistoryHash {
 		return fmt.Errorf("this successor ledger was created without a history hash, so it cannot check that of batch %d; "+
 			"create it again with --history-hash, or check yourself that its import is complete and pass --no-history-hash until a later batch is booked", number)
 	}
-	expected, err := parseHistoryHash(number, options.HistoryHash, options.HasNoHistoryHash)
+	expected, marks, err := parseHistoryHash(number, options.HistoryHash, options.HasNoHistoryHash)
 	switch {
 	case err != nil:
 		return err
 	case expected != nil && hex.EncodeToString(expected) != actual:
 		return newDamagedError("the payment system's batch %d has another history hash than the journal's", number)
+	}
+	if err := l.checkReturnMarks(marks); err != nil {
+		return err
+	}
+	switch {
 	case expected == nil && number > 0:
 		return l.commitRecords(record{LastBooked: number, HasNoHistoryHash: true})
 	case number > l.lastBooked:

@@ -20,7 +20,7 @@ const journalName = "journal"
 
 // The journal is JSON Lines between a file header and a checksum. Each commit
 // replaces the whole file, so it has no torn tail that a truncation could pass for.
-var journalFormat = durable.Format{Magic: "CSTDBANK", Version: 3}
+var journalFormat = durable.Format{Magic: "CSTDBANK", Version: 4}
 
 // record is one line of the journal. Each field that is set is a change.
 type record struct {
@@ -65,6 +65,11 @@ type record struct {
 	Returned string `json:"returned,omitzero"`
 	// PrecedesAcceptance accompanies Returned, and means that the ledger lacked the payout.
 	PrecedesAcceptance bool `json:"precedes_acceptance,omitzero"`
+	// NeedsOmission accompanies Returned, and is the payout's batch if the ledger has listed the payout since the
+	// return's position. The return lapses if that batch is booked with the payout, which is then paid.
+	NeedsOmission int `json:"needs_omission,omitzero"`
+	// Listed accompanies a run that hands over payouts. Versions 1 to 3 lack it.
+	Listed *listing `json:"listed,omitzero"`
 	// Position accompanies Returned and Omitted. Version 1 has only Time.
 	Position *logPosition `json:"position,omitzero"`
 	// Refused holds the first payouts' IDs of the families that are never paid.
@@ -92,10 +97,12 @@ type journal struct {
 	// digests[n] covers the batches up to ordinal n.
 	digests    []digest
 	returnedAt map[string]logPosition
-	// returnedIDs has the keys of returnedAt in the order of the journal.
+	// returnedIDs has the keys of returnedAt, and any lapsed returns, in the order of the journal.
 	returnedIDs []string
 	// isReturnedEarly has the returns with record.PrecedesAcceptance.
 	isReturnedEarly map[string]bool
+	// isReturnedByOmission has the returns that only an omission has recorded.
+	isReturnedByOmission map[string]bool
 	// omissionSum covers the IDs of all omitted payouts.
 	omissionSum idSum
 	// refusedIDs has the spelling in which each family was refused, and refusalSum covers its keys.
@@ -147,9 +154,15 @@ func (j *journal) applyRecord(next *record) {
 	j.hasNoUnknownReplacements = j.hasNoUnknownReplacements || next.HasNoUnknownReplacements
 	j.hasQuorumOverride = j.hasQuorumOverride || next.WithoutQuorum != ""
 	j.hasNoEarlyRequests = j.hasNoEarlyRequests || next.HasNoEarlyRequests
-	j.lastBooked = max(j.lastBooked, next.LastBooked)
+	for ; j.lastBooked < next.LastBooked; j.lastBooked++ {
+		j.removeLapsedReturns(j.getBatch(j.lastBooked + 1))
+	}
 	if next.Returned != "" {
 		j.addReturn(next.Returned, next)
+	}
+	if next.NeedsOmission != 0 {
+		batch := j.getBatch(next.NeedsOmission)
+		batch.lateReturnIDs = append(batch.lateReturnIDs, next.Returned)
 	}
 	if next.PrecedesAcceptance {
 		j.isReturnedEarly[next.Returned] = true
@@ -160,7 +173,7 @@ func (j *journal) applyRecord(next *record) {
 		}
 	}
 	if next.VoidsChecked != 0 {
-		j.batches[next.VoidsChecked-j.batches[0].Number].checkedVoids = j.voids
+		j.getBatch(next.VoidsChecked).checkedVoids = j.voids
 	}
 	for _, firstID := range next.Refused {
 		if family := getFamilyKey(firstID); !j.isRefused(family) {
@@ -180,6 +193,22 @@ func (j *journal) applyRecord(next *record) {
 	if next.Omitted != nil {
 		j.addOmission(next)
 	}
+	if next.Listed != nil {
+		for number := next.Listed.FirstBatch; number <= j.getLastBatch(); number++ {
+			j.getBatch(number).listedLogSize = next.Listed.LogSize
+		}
+	}
+}
+
+func (j *journal) getBatch(number int) *batchInfo { return &j.batches[number-j.batches[0].Number] }
+
+// removeLapsedReturns requires that batch is booked. See record.NeedsOmission.
+func (j *journal) removeLapsedReturns(batch *batchInfo) {
+	for _, requestID := range batch.lateReturnIDs {
+		if !batch.isOmitted[requestID] {
+			delete(j.returnedAt, requestID)
+		}
+	}
 }
 
 func (j *journal) isRefused(family familyKey) bool { return j.refusedIDs[family] != "" }
@@ -195,7 +224,7 @@ func (j *journal) addReturn(requestID string, source *record) {
 }
 
 func (j *journal) addOmission(next *record) {
-	batch := &j.batches[next.Omitted.Batch-j.batches[0].Number]
+	batch := j.getBatch(next.Omitted.Batch)
 	if batch.isOmitted == nil {
 		batch.isOmitted = map[string]bool{}
 	}
@@ -203,6 +232,7 @@ func (j *journal) addOmission(next *record) {
 		batch.isOmitted[requestID] = true
 		if !j.isReturned(requestID) {
 			j.addReturn(requestID, next)
+			j.isReturnedByOmission[requestID] = true
 		}
 	}
 }

@@ -101,7 +101,7 @@ func newLedger(directory string) *Ledger {
 		directory: directory,
 		journal: journal{
 			returnedAt: map[string]logPosition{}, refusedIDs: map[familyKey]string{}, hasPendingRefusal: map[familyKey]bool{},
-			importedReplacements: map[familyKey][]string{}, isReturnedEarly: map[string]bool{},
+			importedReplacements: map[familyKey][]string{}, isReturnedEarly: map[string]bool{}, isReturnedByOmission: map[string]bool{},
 		},
 		index:   index{directory: filepath.Join(directory, indexDirectoryName), chunkSize: defaultChunkSize},
 		getTime: time.Now, fetchState: logclient.FetchCurrentState,
@@ -198,7 +198,8 @@ func (c *Config) checkStatements() error {
 }
 
 func createWithClock(directory string, config *Config, getTime func() time.Time) (importedCount int, err error) {
-	historyHash, err := parseHistoryHash(config.LastBatch, config.HistoryHash, config.HasNoHistoryHash)
+	// Each run checks the marks.
+	historyHash, _, err := parseHistoryHash(config.LastBatch, config.HistoryHash, config.HasNoHistoryHash)
 	if err := cmp.Or(config.checkStatements(), err); err != nil {
 		return 0, err
 	}

@@ -141,7 +141,7 @@ type scenario struct {
 
 func newScenario(s *service) *scenario {
 	first, second, third := s.signPayout("a"), s.signPayout("b"), s.signPayout("c", setKey("key-7"))
-	returnSize := uint64(len(s.leaves))
+	returnSize, earlierLog := uint64(len(s.leaves)), s.forkLog()
 	replacement, refused := s.signReplacement("r", first), s.signPayout("refused")
 	acceptReceipts := func(receipts ...*receipt.Receipt) func(*testBank) error {
 		return func(b *testBank) error {
@@ -157,7 +157,8 @@ func newScenario(s *service) *scenario {
 				}
 				return b.createLedger(ownBank, ownKeys, "imported")
 			},
-			acceptReceipts(first, third),
+			// This step precedes the return, and so the replacement.
+			func(b *testBank) error { return acceptReceipts(first, third)(&testBank{earlierLog, b.t, b.directory}) },
 			func(b *testBank) error { return b.setKeys("key-{0..9}") },
 			func(b *testBank) error {
 				_, err := b.returnWithOptions(0, ReturnOptions{LogSize: returnSize}, "a")

@@ -326,6 +326,7 @@ func (m *model) stopPayout() {
 		b.takeBackup()
 	}
 	b.returnSizes[stoppedID] = assert.RequireValue(b.returnWithOptions(0, ReturnOptions{}, stoppedID))
+	b.historyHash += b.formatReturnMarks(stoppedID)
 	m.isStopped[stoppedID] = true
 	replacement := m.signPayout(owner, owner.first, setBank(b.name))
 	m.loseLedger(owner.bank)

@@ -36,6 +36,7 @@ type ReturnOptions struct {
 	// LogSize is 0 for new returns. To repeat returns after a restore, it is what
 	// GetReturnLogSize gave for them then, so that their replacements stay payable. The ledger
 	// may then lack a payout, whose batch was lost before it was booked, and never hands it over.
+	// If the ledger has listed the payout at a larger size, the return counts only if its batch omits the payout.
 	LogSize uint64
 	// EpochURLs and Timeout are as in AcceptOptions.
 	EpochURLs []string
@@ -80,6 +81,7 @@ func (l *Ledger) RecordReturnsWithOptions(ctx context.Context, options ReturnOpt
 		if err != nil {
 			return 0, l.index.discardIfCorrupt(err)
 		}
+		change := record{Returned: requestID, PrecedesAcceptance: paid == nil, Position: position}
 		if paid == nil {
 			if err := view.checkEarlyReturn(requestID, options.LogSize); err != nil {
 				return 0, err
@@ -91,8 +93,14 @@ func (l *Ledger) RecordReturnsWithOptions(ctx context.Context, options ReturnOpt
 			} else if entry == nil {
 				return 0, fmt.Errorf("request_id %q matches the import but is not in the log, so no return is recorded; pass the ID as its receipt has it, with the same letter case and leading zeros", requestID)
 			}
+		} else if listedSize := l.getBatch(paid.batch).listedLogSize; options.LogSize > 0 && options.LogSize < listedSize {
+			if paid.batch <= l.lastBooked {
+				return 0, fmt.Errorf("no return is recorded, because request_id %q was paid after it: this ledger lacked the return of log size %d, listed the payout at log size %d, and its batch %d is booked; "+
+					"its replacement would pay twice, so recall the payment, and record a return without --log-size only when the money is back", requestID, options.LogSize, listedSize, paid.batch)
+			}
+			change.NeedsOmission = paid.batch
 		}
-		records = append(records, record{Returned: requestID, PrecedesAcceptance: paid == nil, Position: position})
+		records = append(records, change)
 	}
 	return len(records), l.commitRecords(records...)
 }
@@ -131,6 +139,9 @@ func (l *Ledger) CheckReplaceable(requestID string) (reason, err error) {
 	}
 	if err != nil {
 		return nil, l.index.discardIfCorrupt(err)
+	}
+	if batch := &l.batches[at.getBatch()]; slices.Contains(batch.lateReturnIDs, requestID) && !batch.isOmitted[requestID] && batch.Number > l.lastBooked {
+		return fmt.Errorf("this ledger has listed the payout since that return, which counts only once --unbooked-batch %d has omitted it; if that batch is booked, the payout is paid, so recall it", batch.Number), nil
 	}
 	firstID := cmp.Or(payout.Replaces, requestID)
 	members, err := l.findBatchedReplacements(firstID)

@@ -30,10 +30,19 @@ const (
 // ErrStoppedPayouts means that a batch that may be unbooked has a void, returned or expired payout. See AcceptOptions.UnbookedBatches.
 var ErrStoppedPayouts = errors.New("a batch with a stopped payout must not be booked as it is")
 
+// ErrMissingReturns means that a recovered ledger lacks a return that the history hash has a mark of. See Ledger.FormatReturnMarks.
+var ErrMissingReturns = errors.New("the ledger would pay a stopped payout")
+
 // omission is the journal's record of payouts that the payment system never gets.
 type omission struct {
 	Batch      int      `json:"batch"`
 	RequestIDs []string `json:"request_ids"`
+}
+
+// listing is the journal's record that a run has handed over FirstBatch and all later batches when the log had LogSize entries.
+type listing struct {
+	FirstBatch int    `json:"first_batch"`
+	LogSize    uint64 `json:"log_size"`
 }
 
 // stopReasons maps the request ID of each stopped payout of one batch to the reason, which completes "is".

@@ -164,7 +164,7 @@ type epochURLFlags struct {
 type bankRunFlags struct {
 	Ledger                ledgerFlags `embed:""`
 	LastBatch             int         `required:"" placeholder:"N" help:"The last batch that the payment system has taken, by its own records; 0 at first."`
-	HistoryHash           string      `xor:"hash" placeholder:"HEX" help:"The history hash that was printed for that batch, by the same records. It reveals a backup that has another history under the same numbers, and is required if N is not 0."`
+	HistoryHash           string      `xor:"hash" placeholder:"HEX" help:"The history hash that was printed for that batch, with any marks that return has printed since, by the same records. It reveals a backup that has another history under the same numbers, and is required if N is not 0."`
 	NoHistoryHash         bool        `xor:"hash" help:"State that the payment system has stored no hash of that batch. This risks paying again from a restored ledger, and the journal records it."`
 	UnbookedBatch         []int       `placeholder:"N" help:"State that the payment system has not booked this batch, and has discarded every copy and export of it. The ledger then lists it without its void, returned and expired payouts, for good, and an empty batch after it. Repeatable."`
 	NoUnknownReplacements bool        `help:"State that no payout that --paid gave as an ID is a replacement, except those whose receipts accept has been passed. The ledger keeps the statement."`

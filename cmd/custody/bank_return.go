@@ -56,6 +56,13 @@ func (c *bankReturnCommand) Run(ctx context.Context) error {
 	if err := printReturns(ledger, c.RequestIDs, newCount); err != nil {
 		return err
 	}
+	marks, err := ledger.FormatReturnMarks(c.RequestIDs...)
+	if err != nil {
+		return fmt.Errorf("the returns are recorded, so repeat the command to print their mark: %w", err)
+	}
+	if marks != "" {
+		fmt.Fprintf(os.Stderr, "Unless the batch of each of these payouts is booked, append %s to the history hash in the payment system now. It stops a recovered ledger that lacks these returns.\n", marks)
+	}
 	numbers, err := ledger.ListBatchesWithReturns()
 	for _, number := range numbers {
 		fmt.Fprintf(os.Stderr, "Batch %d has a returned payout. If it is not booked yet, discard its listed file and its exports, repeat `custody bank accept`, "+

@@ -1,0 +1,110 @@
+package bank
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// No booked batch covers the return of a payout whose own batch is unbooked, so a recovered ledger can lack
+// it and still have the payment system's hash. The payment system therefore appends a mark to that hash.
+
+const returnMarkFormat = "+%d@%d"
+
+// returnMarks maps a log size to the least number of returns that a ledger must have at that size.
+type returnMarks map[uint64]int
+
+func (m returnMarks) String() string {
+	var text strings.Builder
+	for _, logSize := range slices.Sorted(maps.Keys(m)) {
+		fmt.Fprintf(&text, returnMarkFormat, m[logSize], logSize)
+	}
+	return text.String()
+}
+
+// cutReturnMarks splits a stored history hash into its digits and its marks.
+func cutReturnMarks(text string) (digits string, marks returnMarks, err error) {
+	fields := strings.Split(text, "+")
+	marks = returnMarks{}
+	for _, field := range fields[1:] {
+		var returnCount int
+		var logSize uint64
+		_, err := fmt.Sscanf("+"+field, returnMarkFormat, &returnCount, &logSize)
+		if err != nil || returnCount < 1 || fmt.Sprintf(returnMarkFormat, returnCount, logSize) != "+"+field {
+			return "", nil, fmt.Errorf("the history hash has the suffix %.40q, expected a mark as `custody bank return` prints it, such as +1@2100", "+"+field)
+		}
+		marks[logSize] = max(marks[logSize], returnCount)
+	}
+	return fields[0], marks, nil
+}
+
+// buildReturnMarks returns the marks of those requestIDs whose returns the bank has recorded itself. Every ledger
+// finds a void or expired payout again, so the return of its omission needs none.
+func (j *journal) buildReturnMarks(requestIDs []string) returnMarks {
+	marks := returnMarks{}
+	for _, requestID := range requestIDs {
+		if logSize := j.returnedAt[requestID].Size; logSize > 0 && !j.isReturnedByOmission[requestID] {
+			marks[logSize] = 0
+		}
+	}
+	if len(marks) == 0 {
+		return marks
+	}
+	for requestID, position := range j.returnedAt {
+		if _, isMarked := marks[position.Size]; isMarked && !j.isReturnedByOmission[requestID] {
+			marks[position.Size]++
+		}
+	}
+	return marks
+}
+
+// listStoppedIDs returns the omitted and the early returned payouts that no batch up to lastOrdinal has.
+func (j *journal) listStoppedIDs(lastOrdinal int) []string {
+	isStopped := maps.Clone(j.isReturnedEarly)
+	for ordinal := range j.batches {
+		for requestID := range j.batches[ordinal].isOmitted {
+			isStopped[requestID] = ordinal > lastOrdinal
+		}
+	}
+	maps.DeleteFunc(isStopped, func(_ string, isLater bool) bool { return !isLater })
+	return slices.Collect(maps.Keys(isStopped))
+}
+
+// checkReturnMarks fails unless the ledger has the returns of marks.
+func (j *journal) checkReturnMarks(marks returnMarks) error {
+	if len(marks) == 0 {
+		return nil
+	}
+	returnCounts := map[uint64]int{}
+	for _, position := range j.returnedAt {
+		returnCounts[position.Size]++
+	}
+	for _, logSize := range slices.Sorted(maps.Keys(marks)) {
+		if returnCounts[logSize] < marks[logSize] {
+			return fmt.Errorf("%w: it has %d of the %d returns at log size %d that the history hash states; repeat them with `custody bank return --log-size %d`, and then this run",
+				ErrMissingReturns, returnCounts[logSize], marks[logSize], logSize, logSize)
+		}
+	}
+	return nil
+}
+
+// FormatReturnMarks returns what the payment system appends to its stored history hash, or stores as that
+// hash before the first batch, when it stores the returns of requestIDs and has not booked their batches.
+// The result is empty if a run has stated that each of those batches is booked.
+func (l *Ledger) FormatReturnMarks(requestIDs ...string) (string, error) {
+	if err := l.updateIndex(); err != nil {
+		return "", err
+	}
+	var stoppedIDs []string
+	for _, requestID := range requestIDs {
+		paid, err := l.findExactPayment(requestID)
+		if err != nil {
+			return "", l.index.discardIfCorrupt(err)
+		}
+		if paid == nil && l.isReturnedEarly[requestID] || paid != nil && paid.batch > l.lastBooked {
+			stoppedIDs = append(stoppedIDs, requestID)
+		}
+	}
+	return l.buildReturnMarks(stoppedIDs).String(), nil
+}

@@ -1,0 +1,177 @@
+package bank
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+
+	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
+)
+
+func (b *testBank) formatReturnMarks(requestIDs ...string) (marks string) {
+	assert.RequireNoError(b.t, b.useLedger(func(ledger *Ledger) (err error) {
+		marks, err = ledger.FormatReturnMarks(requestIDs...)
+		return err
+	}))
+	return marks
+}
+
+// stoppedHistory is a ledger that is lost after the returns of two payouts of its unbooked last batch.
+type stoppedHistory struct {
+	lost, recovered *testBank
+	// options has the payment system's last batch and its hash, without a mark.
+	options AcceptOptions
+	logSize uint64
+	// receipts has the two stopped payouts and one other.
+	receipts    []*receipt.Receipt
+	replacement *receipt.Receipt
+}
+
+// runStoppedHistories calls check for each way to recover, before and after the first booking.
+func runStoppedHistories(t *testing.T, check func(*testing.T, *stoppedHistory)) {
+	for _, source := range []string{"backup without the batch", "backup with the batch", "new ledger"} {
+		for lastBatch := range 2 {
+			t.Run(fmt.Sprint(source, "/", lastBatch), func(t *testing.T) {
+				lost := newService(t).createBank(t, ownBank, ownKeys)
+				h, config := &stoppedHistory{lost: lost}, Config{}
+				if lastBatch > 0 {
+					booked := lost.signPayout("booked")
+					lost.checkOutcome(booked, accepted)
+					h.options = AcceptOptions{LastBatch: 1, HistoryHash: lost.getHistoryHash(1)}
+					config = Config{Booked: strings.NewReader(formatRecords(booked)), LastBatch: 1}
+				}
+				h.recovered, h.receipts = lost.copyLedger(), []*receipt.Receipt{lost.signPayout("stopped-1"), lost.signPayout("stopped-2"), lost.signPayout("other")}
+				assert.RequireValue(lost.acceptExactly(h.options, h.receipts...))
+				if source == "backup with the batch" {
+					h.recovered = lost.copyLedger()
+				}
+				h.logSize = assert.RequireValue(lost.returnWithOptions(0, ReturnOptions{}, "stopped-1"))
+				assert.RequireValue(lost.recordReturn("stopped-2"))
+				h.replacement = lost.signReplacement("replacement", h.receipts[0])
+				if source == "new ledger" {
+					config.HistoryHash = h.options.HistoryHash + lost.formatReturnMarks("stopped-2")
+					h.recovered = assert.RequireValue(lost.createSuccessorWith(t, config))
+				}
+				check(t, h)
+			})
+		}
+	}
+}
+
+func (h *stoppedHistory) repeatReturn(requestID string) error {
+	_, err := h.recovered.returnWithOptions(0, ReturnOptions{LogSize: h.logSize}, requestID)
+	return err
+}
+
+// acceptAsUnbooked states that the recovered ledger's batch with the stopped payouts is unbooked, if it has that batch.
+func (h *stoppedHistory) acceptAsUnbooked() (*Result, error) {
+	options := h.options
+	if h.recovered.getHistoryHash(options.LastBatch+1) != "" {
+		options.UnbookedBatches = []int{options.LastBatch + 1}
+	}
+	return h.recovered.acceptExactly(options, append(h.receipts, h.replacement)...)
+}
+
+func TestMarkStopsRecoveredLedgerUntilItHasEveryReturn(t *testing.T) {
+	runStoppedHistories(t, func(t *testing.T, h *stoppedHistory) {
+		h.options.HistoryHash += h.lost.formatReturnMarks("stopped-2")
+		for _, requestID := range []string{"stopped-2", "stopped-1"} {
+			_, acceptErr := h.acceptAsUnbooked()
+			refuseErr := h.recovered.useLedger(func(ledger *Ledger) error {
+				_, _, err := ledger.RecordRefusals(t.Context(), strings.NewReader(""), h.options)
+				return err
+			})
+			if !errors.Is(acceptErr, ErrMissingReturns) || !errors.Is(refuseErr, ErrMissingReturns) {
+				t.Fatalf("without the return of %s, the errors are %v and %v, expected ErrMissingReturns", requestID, acceptErr, refuseErr)
+			}
+			assert.RequireNoError(t, h.repeatReturn(requestID))
+		}
+		if listedIDs := readListedIDs(assert.RequireValue(h.acceptAsUnbooked()).Batches); listedIDs != "other replacement" {
+			t.Errorf("the ledger lists %q, expected the other payout and the replacement", listedIDs)
+		}
+	})
+}
+
+// The payment system has no mark, and the bank repeats the returns only after its first run.
+func TestReturnThatIsRepeatedAfterTheBookingPermitsNoReplacement(t *testing.T) {
+	for _, isBookingStated := range []bool{false, true} {
+		runStoppedHistories(t, func(t *testing.T, h *stoppedHistory) {
+			b := h.recovered
+			assert.RequireValue(b.acceptExactly(h.options, h.receipts...))
+			if isBookingStated {
+				b.checkOutcome(h.receipts[0], earlier)
+			} else {
+				assert.RequireNoError(t, h.repeatReturn("stopped-1"))
+				assert.RequireNoError(t, b.useLedger(func(ledger *Ledger) error {
+					reason, err := ledger.CheckReplaceable("stopped-1")
+					assert.CheckErrorText(t, reason, "has listed the payout since")
+					return err
+				}))
+				b.checkOutcome(h.replacement, "has no recorded return")
+			}
+			assert.CheckErrorText(t, h.repeatReturn("stopped-1"), "was paid after it")
+			b.checkOutcome(h.replacement, "has no recorded return")
+
+			// The payment has come back.
+			assert.RequireValue(b.recordReturn("stopped-1"))
+			b.checkOutcomes([]*receipt.Receipt{h.replacement, b.signReplacement("later", h.receipts[0])}, "before the return", accepted)
+		})
+	}
+}
+
+func TestReturnThatIsRepeatedBeforeTheBookingKeepsItsReplacement(t *testing.T) {
+	runStoppedHistories(t, func(t *testing.T, h *stoppedHistory) {
+		assert.RequireValue(h.recovered.acceptExactly(h.options, h.receipts...))
+		assert.RequireNoError(t, errors.Join(h.repeatReturn("stopped-1"), h.repeatReturn("stopped-2")))
+		if listedIDs := readListedIDs(assert.RequireValue(h.acceptAsUnbooked()).Batches); listedIDs != "other replacement" {
+			t.Errorf("the ledger lists %q, expected the other payout and the replacement", listedIDs)
+		}
+		h.recovered.checkOutcome(h.replacement, earlier)
+		if h.recovered.formatReturnMarks("stopped-1") != "" || assert.RequireValue(h.recovered.recordReturn("stopped-1")) != 0 {
+			t.Error("after the booking, the return has a mark or has lapsed")
+		}
+	})
+}
+
+// Booking a batch replaces the stored hash, and with it the marks.
+func TestHashOfAnEarlierBatchKeepsTheMark(t *testing.T) {
+	b := newService(t).createBank(t, ownBank, ownKeys)
+	assert.RequireValue(b.acceptExactly(AcceptOptions{}, b.signPayout("first")))
+	assert.RequireValue(b.acceptExactly(AcceptOptions{}, b.signPayout("stopped"), b.signPayout("expired", setPayBy("2040-03-01"))))
+	backup, digits := b.copyLedger(), b.getHistoryHash(1)
+	logSize := assert.RequireValue(b.returnWithOptions(0, ReturnOptions{}, "stopped"))
+	b.now = b.now.AddDate(0, 0, 1)
+	assert.RequireValue(b.acceptExactly(AcceptOptions{UnbookedBatches: []int{2}}))
+	if first, second := b.getHistoryHash(1), b.getHistoryHash(2); first != fmt.Sprint(digits, "+1@", logSize) || len(second) != len(digits) {
+		t.Fatalf("the hashes are %s and %s, expected a mark of one return only after the first", first, second)
+	}
+	if _, err := backup.acceptExactly(AcceptOptions{LastBatch: 1, HistoryHash: b.getHistoryHash(1), UnbookedBatches: []int{2}}); !errors.Is(err, ErrMissingReturns) {
+		t.Errorf("the backup's error is %v, expected ErrMissingReturns", err)
+	}
+}
+
+func FuzzCutReturnMarks(f *testing.F) {
+	for _, text := range []string{"", "ab+1@2100", "+2@7+1@7+1@9", "+", "+0@1", "+-1@1", "+1@2 ", "+1@02", "+1@"} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		digits, marks, err := cutReturnMarks(text)
+		if err != nil {
+			return
+		}
+		if (len(marks) > 0) != strings.Contains(text, "+") || !strings.HasPrefix(text, digits) {
+			t.Fatalf("%q has the digits %q and the marks %s", text, digits, marks)
+		}
+		for logSize, returnCount := range marks {
+			if returnCount < 1 || !strings.Contains(text+"+", fmt.Sprintf(returnMarkFormat+"+", returnCount, logSize)) {
+				t.Errorf("%q lacks the mark of %d returns at log size %d", text, returnCount, logSize)
+			}
+		}
+		if _, reparsed, err := cutReturnMarks(marks.String()); err != nil || !maps.Equal(marks, reparsed) {
+			t.Errorf("the marks %s parse as %s with the error %v", marks, reparsed, err)
+		}
+	})
+}
