@@ -36,29 +36,9 @@ type publicLog interface {
 
 type logClient struct{ *logclient.Client }
 
-// hasEarlyRequests reports whether the tree of checkpoint has a request from before block version 5.
-// It reads the log up to the first request or the start of those rules.
 func (c logClient) hasEarlyRequests(ctx context.Context, checkpoint receipt.Checkpoint) (bool, error) {
-	tree, err := c.OpenTree(ctx, checkpoint, logclient.Sources{})
-	if err != nil {
-		return false, err
-	}
-	for bundleIndex, readCount := uint64(0), uint64(0); readCount < checkpoint.Size; bundleIndex++ {
-		entries, err := tree.FetchBundle(ctx, bundleIndex)
-		if err != nil {
-			return false, err
-		}
-		for _, entry := range entries {
-			if bytes.HasPrefix(entry, []byte{receipt.TypeRequest}) {
-				return true, nil
-			}
-			if len(entry) > receipt.EntryHeaderSize && entry[0] == receipt.TypeRules && entry[receipt.EntryHeaderSize] >= protocol.BlockVersion5 {
-				return false, nil
-			}
-		}
-		readCount += uint64(len(entries))
-	}
-	return false, fmt.Errorf("the log of size %d has no request", checkpoint.Size)
+	start, err := c.FindLogStart(ctx, checkpoint)
+	return start.HasEarlyRequests, err
 }
 
 // logView is the ledger together with the current log, for one call. It changes no file, and

@@ -12,7 +12,7 @@ Status: fixed. Rank 1.
 For any other entry, three parties sign its index. While fewer do, the reader checks three equal answers by a scan of the log, which ends where block version 5 starts if the entry is later.
 An old cancellation that leaves the canonical spelling open gives exit code 1 and names that spelling.
 A bank's ledger asks whether a request is logged in one exact spelling. Two parties could not mislead it, but a proxy in front of all could. From block version 6 on, it requires the same signatures.
-Before that it still accepts three proofs of another spelling, because a scan for each lookup would stop a bank during the upgrade.
+Before that it accepted three proofs of another spelling, until a [later fix](proxy-hides-uuid-under-version-5.md).
 Such a lookup costs each party one signature. [The decision](../signed-answers-for-readers.md) has the alternatives.
 
 **Test.** `TestOldCancellationDoesNotStandForAnotherSpelling`, with two lying parties and with a proxy in front of all seven, and `TestLookupDoesNotCallAUUIDCancelledWhileAnotherSpellingCanBeSigned`.

@@ -109,7 +109,7 @@ func (c *Client) checkOwnerByScan(ctx context.Context, requestID string, candida
 	err := c.ScanLog(ctx, checkpoint, 0, checkpoint.Size, func(firstIndex uint64, entries [][]byte) error {
 		for offset, data := range entries {
 			logged := ChainEntry{firstIndex + uint64(offset), data}
-			hasVersion5 = hasVersion5 || len(data) > receipt.EntryHeaderSize && data[0] == receipt.TypeRules && data[receipt.EntryHeaderSize] >= protocol.BlockVersion5
+			hasVersion5 = hasVersion5 || startsVersion5(data)
 			if hasVersion5 && logged.Index < candidate.Proof.Index {
 				return errScanComplete
 			}

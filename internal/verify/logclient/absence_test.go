@@ -65,14 +65,42 @@ func TestOldCancellationDoesNotStandForAnotherSpelling(t *testing.T) {
 		_, err = proveType(unsignedID)
 		assert.CheckErrorText(t, err, "covers only the spelling")
 
+		client := cluster.NewClient(logclient.Options{})
+		_, err = client.FindRequest(t.Context(), signedID, view.Size)
+		assert.CheckErrorText(t, err, "signed which spelling")
 		log.AddEntries(cluster.ListActivationEntries(protocol.BlockVersion6)...)
 		view = log.Publish()
-		client := cluster.NewClient(logclient.Options{})
 		_, err = client.FindRequest(t.Context(), signedID, view.Size)
 		assert.CheckErrorText(t, err, "signed which spelling")
 		cluster.Serve(protocol.AllParties, view)
 		if entry, err := client.FindRequest(t.Context(), strings.ToUpper(signedID), view.Size); entry != nil || err != nil {
 			t.Errorf("another spelling has the entry %v and the error %v, expected neither", entry, err)
+		}
+	})
+}
+
+// The parties do not sign which spelling is logged, as those of the fifth version.
+func TestUnsignedSpellingCountsOnlyIfNoOtherCanBeLogged(t *testing.T) {
+	logtest.Simulate(t, func(t *testing.T) {
+		const cancelledID, signedID = "7c9e6679-7425-40de-944b-e07fc1f90ae7", "0f8fad5b-d9cb-469f-a165-70867728950e"
+		for _, hasEarlyRequest := range []bool{false, true} {
+			cluster := logtest.NewMemoryCluster(t)
+			cluster.RulesVersion = protocol.BlockVersion4
+			log := cluster.NewLog()
+			log.AddCancellation("key-0", cancelledID)
+			if hasEarlyRequest {
+				log.AddRequest("key-0", "early")
+			}
+			log.AddEntries(cluster.ListActivationEntries(protocol.BlockVersion5)...)
+			log.AddRequest("key-0", signedID)
+			view := log.Publish()
+			cluster.Serve(protocol.AllParties, logtest.ReplaceInURL(view, "size=", "ignored="))
+			client := cluster.NewClient(logclient.Options{})
+			for requestID, isProven := range map[string]bool{cancelledID: false, signedID: !hasEarlyRequest} {
+				if entry, err := client.FindRequest(t.Context(), strings.ToUpper(requestID), view.Size); entry != nil || (err == nil) != isProven {
+					t.Errorf("early request %t: %s in upper case has the entry %v and the error %v, expected an absence: %t", hasEarlyRequest, requestID, entry, err, isProven)
+				}
+			}
 		}
 	})
 }

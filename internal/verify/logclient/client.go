@@ -78,6 +78,7 @@ type Client struct {
 	epochSources     []*party // of Options.EpochURLs
 	checkpoints      *lru.Cache[string, *receipt.SignedCheckpoint]
 	longWalks        chan struct{} // a semaphore
+	logStart         *logStartCache
 }
 
 type party struct {
@@ -107,8 +108,9 @@ func New(policy *receipt.Policy, options Options) (*Client, error) {
 		return nil, err
 	}
 	client := &Client{
-		policy:  policy,
-		options: options,
+		policy:   policy,
+		logStart: new(logStartCache),
+		options:  options,
 		httpClient: &http.Client{
 			Transport: options.Transport,
 			// A party must not be able to direct requests to a URL outside the policy.

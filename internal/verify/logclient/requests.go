@@ -1,11 +1,13 @@
 package logclient
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/purlane/custody/internal/protocol"
@@ -14,7 +16,7 @@ import (
 
 // FindRequest returns the proven request entry of requestID, or nil if the tree of the given size has none. For nil, three
 // parties, of which one is honest, have each signed that, or proven a cancellation or another spelling. It never permits a reissue.
-// From block version 6 on, every party can sign that such an entry owns a UUID, so a proof without that signature no longer counts.
+// For a UUID, such a proof needs the party's signature, unless the rules of block version 5 exclude any second spelling.
 func (c *Client) FindRequest(ctx context.Context, requestID string, size uint64) (*ChainEntry, error) {
 	// One proof suffices, and a poll would wait for each party that has stopped.
 	entry, err := fetchFromAny(ctx, c, Sources{}, func(ctx context.Context, source *party) (*ChainEntry, error) {
@@ -39,7 +41,7 @@ func (c *Client) FindRequest(ctx context.Context, requestID string, size uint64)
 		return owner, err
 	})
 	var failures []error
-	var unsignedCount int
+	var unsigned []*ownerClaim
 	for witness, answer := range answers {
 		switch owner := answer.Value; {
 		case answer.Err != nil:
@@ -48,21 +50,32 @@ func (c *Client) FindRequest(ctx context.Context, requestID string, size uint64)
 		case owner.matchRequest(requestID) != nil:
 			return owner.matchRequest(requestID), nil
 		case !owner.isConclusive(requestID) && !c.isClaimSigned(owner, witness, requestID, size):
-			unsignedCount++
+			unsigned = append(unsigned, owner)
 		}
 	}
 	switch answerCount := len(answers) - len(failures); {
 	case answerCount < protocol.WeakQuorum:
 		return nil, fmt.Errorf("fewer than %d parties answered the lookup of request_id %q with a signed absence, which parties of the fourth version cannot do:\n%w",
 			protocol.WeakQuorum, requestID, errors.Join(failures...))
-	case answerCount-unsignedCount >= protocol.WeakQuorum:
+	case answerCount-len(unsigned) >= protocol.WeakQuorum:
 		return nil, nil
 	}
-	summary, err := c.fetchSignedSummary(ctx, size)
-	if err == nil && summary.RulesVersion >= protocol.BlockVersion6 {
-		err = fmt.Errorf("fewer than %d parties signed which spelling of request_id %q is logged; check for a proxy in front of /lookup/", protocol.WeakQuorum, requestID)
+	return nil, c.checkOnlySpelling(ctx, requestID, slices.MaxFunc(unsigned, func(a, b *ownerClaim) int { return cmp.Compare(a.Proof.Index, b.Proof.Index) }))
+}
+
+// checkOnlySpelling fails unless no request can have another spelling of the UUID of owner. Version 5 logs
+// one entry for all spellings, but does not compare it with earlier entries.
+func (c *Client) checkOnlySpelling(ctx context.Context, requestID string, owner *ownerClaim) error {
+	checkpoint, err := c.VerifyCheckpoint(owner.Proof.Checkpoint)
+	if err != nil {
+		return err
 	}
-	return nil, err
+	start, err := c.FindLogStart(ctx, checkpoint.Checkpoint)
+	if err == nil && !start.HasEarlyRequests && owner.Proof.Index > start.Version5Index {
+		return nil
+	}
+	return errors.Join(fmt.Errorf("the log may have several spellings of request_id %q, and fewer than %d parties signed which spelling is logged; "+
+		"parties of the fifth version cannot, so wait until they are upgraded, or check for a proxy in front of /lookup/", requestID, protocol.WeakQuorum), err)
 }
 
 // ProvenEntry is a log entry with its inclusion proof.
