@@ -47,7 +47,8 @@ func prepareRequests(ctx context.Context, options *Options, requests []client.Re
 }
 
 // WriteApprovalRequest validates the input file as PrintMessages does, and writes its distinct payouts
-// to options.OutputPath for their approvers. It signs nothing.
+// to options.OutputPath for their approvers. It signs nothing, and writes nothing if SignFile would refuse
+// a row for its replaces, or because its ID is cancelled or logged with another payout.
 func WriteApprovalRequest(ctx context.Context, options Options, fetchClusterID func(context.Context) (protocol.Digest, error)) (*payoutfile.Summary, error) {
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, DefaultRetryTimeout)
 	output, err := approver.CreateOutput(options.OutputPath, "an earlier request for approval", approver.IsRequest)
@@ -72,30 +73,47 @@ func WriteApprovalRequest(ctx context.Context, options Options, fetchClusterID f
 	if err != nil {
 		return nil, err
 	}
-	var rows []payoutfile.Row
+	run := &signingRun{options: &options, isApprovalRequest: true}
+	var rows []*batchRow
 	for row, err := range file.ReadRows() {
 		first := &row
 		if err == nil && file.Summary.RepeatedRowCount > 0 {
 			first, err = file.FindRow(row.RequestID)
 		}
 		if err == nil && first.Offset == row.Offset {
-			rows = append(rows, row)
+			rows = append(rows, &batchRow{Row: row})
 		}
 		if err == nil && len(rows) == maxBatchRows {
-			err, rows = writeRequestRows(ctx, &options, writer, rows), rows[:0]
+			err, rows = run.writeRequestRows(ctx, writer, rows), rows[:0]
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
-	if err := cmp.Or(writeRequestRows(ctx, &options, writer, rows), writer.Flush()); err != nil {
+	if err := cmp.Or(run.writeRequestRows(ctx, writer, rows), writer.Flush()); err != nil {
 		return nil, err
+	}
+	if err := run.result.Refusals.GetError(); err != nil {
+		return nil, payoutfile.NewRefusal(options.InputPath, err)
 	}
 	return file.Summary, output.Commit()
 }
 
-func writeRequestRows(ctx context.Context, options *Options, writer *approver.RequestWriter, rows []payoutfile.Row) error {
-	if len(rows) == 0 {
+// writeRequestRows adds to r.result.Refusals, and writes no row once that has one.
+func (r *signingRun) writeRequestRows(ctx context.Context, writer *approver.RequestWriter, rows []*batchRow) error {
+	options := r.options
+	if err := retryCall(ctx, options.RetryTimeout, func() error {
+		_, err := r.checkRows(ctx, rows)
+		return err
+	}); err != nil {
+		return fmt.Errorf("look up the rows: %w", err)
+	}
+	for _, row := range rows {
+		if row.refusal != nil {
+			r.result.Refusals.AddError(row.describeRefusal())
+		}
+	}
+	if len(rows) == 0 || r.result.Refusals.Count > 0 {
 		return nil
 	}
 	requests := make([]client.Request, len(rows))

@@ -50,6 +50,10 @@ func (r *batchRow) isAnswered() bool {
 	return r.receipt != nil || r.refusal != nil || r.isUnlogged || r.isWithheld
 }
 
+func (r *batchRow) describeRefusal() *payoutfile.RowError {
+	return &payoutfile.RowError{Line: r.Line, Cause: fmt.Errorf("request_id %q with key_id %q: %w", r.RequestID, r.KeyID, r.refusal)}
+}
+
 // batch is consecutive rows that go to the signer together.
 type batch struct {
 	rows []*batchRow

@@ -29,16 +29,19 @@ const minContainedLength = 4
 func (r *signingRun) checkRows(ctx context.Context, rows []*batchRow) (sendable []*batchRow, err error) {
 	lookups, ctx := errgroup.WithContext(ctx)
 	lookups.SetLimit(maxBatchLookups)
+	if r.isApprovalRequest {
+		lookups.SetLimit(maxBatchLookups * maxPendingBatches) // It has one batch at a time.
+	}
 	now, needsLookup := time.Now(), make([]bool, len(rows))
 	for i, row := range rows {
-		if row.isChecked || row.isAnswered() || !r.isLookupOnly && !bytes.Contains(row.Message, []byte(`"pay_by":`)) && !receipt.IsReplacement(row.Message) {
+		if row.isChecked || row.isAnswered() || !r.looksUpEveryRow() && !bytes.Contains(row.Message, []byte(`"pay_by":`)) && !receipt.IsReplacement(row.Message) {
 			continue
 		}
 		payout, err := receipt.ParseRecord(row.Message)
 		if err != nil {
 			return nil, errors.Join(err, lookups.Wait())
 		}
-		if dateErr := payout.CheckDate(now); dateErr != nil || payout.Replaces != "" || r.isLookupOnly {
+		if dateErr := payout.CheckDate(now); dateErr != nil || payout.Replaces != "" || r.looksUpEveryRow() {
 			needsLookup[i] = true
 			lookups.Go(func() error { return r.checkRow(ctx, row, &payout, dateErr) })
 		}
@@ -51,6 +54,8 @@ func (r *signingRun) checkRows(ctx context.Context, rows []*batchRow) (sendable 
 	}
 	return sendable, err
 }
+
+func (r *signingRun) looksUpEveryRow() bool { return r.isLookupOnly || r.isApprovalRequest }
 
 // checkRow sets row.refusal or row.isChecked, unless it returns an error.
 func (r *signingRun) checkRow(ctx context.Context, row *batchRow, payout *receipt.Payout, dateErr error) error {
@@ -80,7 +85,7 @@ func (r *signingRun) checkRow(ctx context.Context, row *batchRow, payout *receip
 			reason = cmp.Or(reason, r.options.ApplyAcceptedValues(debtReason, payout.Replaces))
 		}
 	}
-	if reason != nil || r.isLookupOnly {
+	if reason != nil || r.looksUpEveryRow() {
 		// A logged row is sent as any other, which compares its message.
 		logged, err := r.options.Signer.GetReceipt(ctx, row.RequestID)
 		switch problem := client.AsError(err); {
@@ -88,7 +93,12 @@ func (r *signingRun) checkRow(ctx context.Context, row *batchRow, payout *receip
 			row.refusal = client.Errorf(client.CodeRequestIDConflict, "request_id is logged with a private payout, which may be this one; "+
 				"the row has no scheme, so it was not sent, which would have shown its payee to the parties")
 			return nil
+		case err == nil && r.isApprovalRequest && !mayBeReceiptOf(&row.Row, logged):
+			row.refusal = client.Errorf(client.CodeRequestIDConflict, "request_id is logged with another payout")
+			return nil
 		case err == nil, problem.Code == client.CodeArchived:
+		case reason == nil && r.isApprovalRequest && (problem.Code == client.CodeNotFound || problem.Code == client.CodeForbidden):
+			// A token that may not read receipts can still get the row signed.
 		case problem.Code == client.CodeNotFound && r.isLookupOnly:
 			row.isUnlogged = true
 			return nil

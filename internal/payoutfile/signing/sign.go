@@ -140,8 +140,10 @@ type signingRun struct {
 	rowCount int
 	// isLookupOnly means that a row is sent only if its ID is logged.
 	isLookupOnly bool
-	progress     rate.Sometimes
-	result       IncompleteError
+	// isApprovalRequest means that the run only checks the rows, so no answer to a row shows that its ID is taken.
+	isApprovalRequest bool
+	progress          rate.Sometimes
+	result            IncompleteError
 	// submitterIDs holds the submitter of each receipt so far.
 	submitterIDs map[string]bool
 	// withoutReplaced lists the signed replacements whose receipts lack the field replaced.
@@ -236,7 +238,7 @@ func (r *signingRun) writeBatch(b *batch) error {
 			}
 		}
 		if row.refusal != nil {
-			r.result.Refusals.AddError(&payoutfile.RowError{Line: row.Line, Cause: fmt.Errorf("request_id %q with key_id %q: %w", row.RequestID, row.KeyID, row.refusal)})
+			r.result.Refusals.AddError(row.describeRefusal())
 			r.result.countRefusal(row)
 		}
 	}
