@@ -15,7 +15,11 @@ The checks for spreadsheet damage stay with files. An ID such as `1.5` or `total
 | A query parameter or header | An old gateway would ignore it, which eases upgrades. But proxies log it, and clients merge the payouts of several callers into one call. |
 | A member of the payout, `accept_values` | Chosen. It mirrors `--accept-value`, and names the exact value. An old gateway refuses the member, so `custody sign` adds it only to a row that needs it. |
 
-**`/v1/sign`** takes opaque messages, and promises to take any ID of 1 to 128 printable characters. It has no lookup before signing and no member for an override. We left it, so a backend that builds its own messages must check its IDs.
+**`/v1/sign`** takes opaque messages, and promises to take any ID of 1 to 128 printable characters. We first left it unchecked. It now [checks the ID of a payout](bugs/sign-route-signs-missing-id.md), and parses a message only if its ID is suspect.
+The other checks would need every message parsed, and their mistakes do not merge two debts. `custody sign` sends the override for each suspect ID, because its reader has already judged it.
+
+**Short words in camelCase.** A first pattern took any capitalized letters with a vowel for a word, and refused 87 more of a million random IDs of 11 characters. With acronyms and digits it refused 323 more.
+Requiring two words of three letters, with English consonant clusters, refuses 0.5 more, and finds 13 of our 16 sample prefixes.
 
 **Text that was decoded twice.** Valid UTF-8 alone is not enough evidence: `NESTLÉ®` and `CAFÉ’S` have such bytes. They decode to phonetic letters, so the check ignores that range of code points.
 

@@ -26,8 +26,8 @@ func TestDecodedRequestRetainsOnlyItsPartOfAnApproval(t *testing.T) {
 	batch, _, err := decodeBatch(addApproval(wrapBatch(formatRequest("a", "key-0", message))))
 	assert.RequireNoError(t, err)
 	for route, request := range map[string]client.Request{
-		"sign":       assert.RequireValue(decodeRequest(addApproval(formatRequest("a", "key-0", message)), len(fieldNames))),
-		"sign-batch": batch[0],
+		"sign":       assert.RequireValue(decodeRequest(addApproval(formatRequest("a", "key-0", message)), len(fieldNames))).Request,
+		"sign-batch": batch[0].Request,
 		"payouts":    assert.RequireValue(decodePayouts(addApproval(wrapPayouts(formatPayout("a"))), &firstSecret, time.Now()))[0].Request,
 	} {
 		if len(request.Approvals) != 1 || !request.Approvals[0].CoversMessage(message) {

@@ -54,7 +54,7 @@ func releaseDecoder(decoder *jsontext.Decoder) {
 }
 
 // decodeRequest reads the body of POST /v1/sign or POST /v1/cancel.
-func decodeRequest(body io.Reader, requiredCount int) (client.Request, error) {
+func decodeRequest(body io.Reader, requiredCount int) (messageRequest, error) {
 	decoder := acquireDecoder(body)
 	defer releaseDecoder(decoder)
 	request, problem, err := readRequest(decoder, requiredCount)
@@ -69,7 +69,7 @@ func decodeRequest(body io.Reader, requiredCount int) (client.Request, error) {
 
 // decodeBatch reads the body of POST /v1/sign-batch. It returns one result for
 // each element, and one request for each result without an error.
-func decodeBatch(body io.Reader) (requests []client.Request, results []client.Result, err error) {
+func decodeBatch(body io.Reader) (requests []messageRequest, results []client.Result, err error) {
 	var approvals []*client.Approval
 	err = decodeList(body, "requests", false, &approvals, func(decoder *jsontext.Decoder) error {
 		request, problem, err := readRequest(decoder, len(fieldNames))
@@ -82,7 +82,7 @@ func decodeBatch(body io.Reader) (requests []client.Request, results []client.Re
 	if err != nil {
 		return nil, nil, err
 	}
-	shareApprovals(approvals, len(requests), func(position int) *client.Request { return &requests[position] })
+	shareApprovals(approvals, len(requests), func(position int) *client.Request { return &requests[position].Request })
 	return requests, results, nil
 }
 
@@ -148,7 +148,7 @@ func readElements(decoder *jsontext.Decoder, listName string, readElement func(*
 
 // readRequest consumes one value. problem concerns only that value, and err the
 // whole body. It ignores unknown fields, and leaves the limits to the SDK.
-func readRequest(decoder *jsontext.Decoder, requiredCount int) (request client.Request, problem *client.Error, err error) {
+func readRequest(decoder *jsontext.Decoder, requiredCount int) (request messageRequest, problem *client.Error, err error) {
 	reject := func(format string, operands ...any) {
 		if problem == nil {
 			problem = client.Errorf(client.CodeInvalidRequest, format, operands...)
@@ -162,11 +162,22 @@ func readRequest(decoder *jsontext.Decoder, requiredCount int) (request client.R
 		return request, nil, err
 	}
 	var isPresent [len(fieldNames)]bool
+	var acceptedValues []string
 	hasApprovals := false
 	for decoder.PeekKind() != '}' {
 		name, err := readName(decoder)
 		if err != nil {
 			return request, nil, err
+		}
+		if string(name) == acceptValuesName && requiredCount > cancelFieldCount {
+			value, err := decoder.ReadValue()
+			if err != nil {
+				return request, nil, err
+			}
+			if err := parseAcceptedValues(value, &acceptedValues); err != nil {
+				reject("%v", err)
+			}
+			continue
 		}
 		if string(name) == approvalsName && requiredCount > cancelFieldCount {
 			if hasApprovals {
@@ -227,6 +238,9 @@ func readRequest(decoder *jsontext.Decoder, requiredCount int) (request client.R
 	// The SDK would take an empty message for an absent one, and compare nothing.
 	if requiredCount <= fieldMessage && isPresent[fieldMessage] && len(request.Message) == 0 {
 		reject("message is empty, expected 1 to %d bytes or no such field", client.MaxMessageSize)
+	}
+	if problem == nil && requiredCount > cancelFieldCount {
+		request.objection = findIDObjection(&request.Request, acceptedValues)
 	}
 	_, err = decoder.ReadToken()
 	return request, problem, err

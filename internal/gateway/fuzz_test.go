@@ -9,6 +9,7 @@ import (
 // FuzzDecodeRequest checks that an accepted body has the same meaning in a batch.
 func FuzzDecodeRequest(f *testing.F) {
 	f.Add(validRequest)
+	f.Add(formatMessageRequest("payout-None", `"accept_values":["payout-"],`))
 	for body := range invalidRequests {
 		f.Add(body)
 	}

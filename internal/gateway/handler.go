@@ -292,7 +292,15 @@ func (h *Handler) serveSign(c *call) error {
 	if err := c.admitCall(1, err); err != nil {
 		return err
 	}
-	signed, err := c.signer.Sign(c.request.Context(), request)
+	if request.objection != nil {
+		results := make([]client.Result, 1)
+		if _, err := c.selectSendable([]messageRequest{request}, results); err != nil {
+			return err
+		} else if results[0].Err != nil {
+			return results[0].Err
+		}
+	}
+	signed, err := c.signer.Sign(c.request.Context(), request.Request)
 	if err != nil {
 		return err
 	}
@@ -302,8 +310,12 @@ func (h *Handler) serveSign(c *call) error {
 }
 
 func (h *Handler) serveSignBatch(c *call) error {
-	requests, results, err := decodeBatch(c)
+	decoded, results, err := decodeBatch(c)
 	if err := c.admitCall(len(results), err); err != nil {
+		return err
+	}
+	requests, err := c.selectSendable(decoded, results)
+	if err != nil {
 		return err
 	}
 	if len(requests) > 0 {
@@ -327,7 +339,7 @@ func (h *Handler) serveCancel(c *call) error {
 	if err := c.admitCall(1, err); err != nil {
 		return err
 	}
-	result, err := c.signer.CancelRequest(c.request.Context(), request)
+	result, err := c.signer.CancelRequest(c.request.Context(), request.Request)
 	if err != nil {
 		return err
 	}

@@ -346,6 +346,10 @@ components:
         key_id: {$ref: "#/components/schemas/KeyID"}
         message: {$ref: "#/components/schemas/Message"}
         approvals: {$ref: "#/components/schemas/Approvals"}
+        accept_values:
+          type: array
+          items: {type: string}
+          description: "Lists request_id if that is correct although it looks like a missing value, as payout-None does. Only a payout needs it. It is not signed."
     Approvals:
       type: array
       description: >-

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/purlane/custody/client"
@@ -96,8 +95,8 @@ func (f *payoutFields) readObject(decoder *jsontext.Decoder) (problem, err error
 func (f *payoutFields) setField(name []byte, value jsontext.Value) error {
 	field := f.findField(name)
 	switch {
-	case string(name) == "accept_values":
-		return f.setAcceptedValues(value)
+	case string(name) == acceptValuesName:
+		return parseAcceptedValues(value, &f.acceptedValues)
 	case field == nil:
 		return fmt.Errorf("field %q is unknown, and would not be signed; see /openapi.yaml", string(name))
 	case slices.Contains(f.presentFields, field):
@@ -114,23 +113,11 @@ func (f *payoutFields) setField(name []byte, value jsontext.Value) error {
 	return nil
 }
 
-func (f *payoutFields) setAcceptedValues(value jsontext.Value) error {
-	if f.acceptedValues != nil {
-		return errors.New("accept_values occurs more than once")
-	}
-	var values []string
-	if len(value) > receipt.MaxInstructionSize || json.Unmarshal(value, &values) != nil {
-		return fmt.Errorf("accept_values must be an array of strings, with at most %d bytes of JSON", receipt.MaxInstructionSize)
-	}
-	f.acceptedValues = append([]string{}, values...)
-	return nil
-}
-
 // findObjection returns the first objection that the caller has not overridden, or nil.
 func (f *payoutFields) findObjection() error {
 	for _, objection := range lint.ListObjections(&f.Payout) {
 		if !slices.Contains(f.acceptedValues, objection.Value) {
-			return fmt.Errorf("%s: %w; if it is correct as it is, list %.200q in the payout's accept_values", objection.Field, objection.Cause, objection.Value)
+			return describeObjection(objection)
 		}
 	}
 	return nil

@@ -8,6 +8,6 @@ Status: fixed. Rank 1.
 
 **Cause.** Their letter case looked random, and that alone excused a bare prefix.
 
-**Fix.** A prefix without a digit is excused only if it is also long enough for a random token. A long prefix of very short words in mixed case, such as `eBayPayOut-`, still looks like one.
+**Fix.** A prefix without a digit is excused only if it is also long enough for a random token. A long prefix of very short words in mixed case, such as `eBayPayOut-`, still looked like one until a [later fix](sign-route-signs-missing-id.md).
 
 **Test.** `TestMissingValueIsNoIDBankOrPayee`.

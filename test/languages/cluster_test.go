@@ -95,6 +95,11 @@ func checkEachMethod(t *testing.T, client driver, running *cluster.Cluster) {
 	)), `"instruction"`, "request_id_conflict: ", "cancelled: ", `"w6k="`, "not_found: ", `"receipt"`, `"signature"`)
 	checkOutcomes(t, client.runScript(t, newScript(running, signMessage(".", "key-0"), signMessage("..", "key-0"))), `"signature"`, `"signature"`)
 	checkOutcomes(t, client.runScript(t, newScript(running, call{Method: "get_receipt", RequestID: "."}, call{Method: "get_receipt", RequestID: ".."})), `"signature"`, `"signature"`)
+	suspect := call{Method: "sign_message", RequestID: "po-None", KeyID: "key-0",
+		Message: `{"amount":"1.00","beneficiary":"A","currency":"EUR","key_id":"key-0","reference":"","request_id":"po-None","type":"custody/payout/v1"}`}
+	accepted, retry := suspect, suspect
+	accepted.AcceptValues, accepted.AwaitsEarlierCalls, retry.AwaitsEarlierCalls = []string{"po-None"}, true, true
+	checkOutcomes(t, client.runScript(t, newScript(running, suspect, accepted, retry)), "invalid_request: request_id", `"signature"`, `"signature"`)
 	wrongToken := newScript(running, newPayoutCall("other", "A"))
 	wrongToken.Token = "wrong"
 	checkOutcomes(t, client.runScript(t, wrongToken), "unauthenticated: ")

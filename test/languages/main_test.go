@@ -40,6 +40,8 @@ type call struct {
 	KeyID     string          `json:"key_id"`
 	Message   string          `json:"message"`
 	Payout    json.RawMessage `json:"payout"`
+	// AcceptValues belongs to sign_message.
+	AcceptValues []string `json:"accept_values,omitempty"`
 	// Delay is the number of seconds that the driver waits before this call.
 	Delay float64 `json:"delay"`
 	// AwaitsEarlierCalls makes the driver wait for the outcomes of all earlier calls first.

@@ -89,10 +89,11 @@ class CustodyClient:
 
         return self._payouts.submit_request(lambda: _encode_json(requested), check_receipt)
 
-    def sign_message(self, request_id: str, key_id: str, message: bytes) -> Future[Receipt]:
-        """Signs bytes, which every party can read."""
+    def sign_message(self, request_id: str, key_id: str, message: bytes, *, accept_values: Sequence[str] = ()) -> Future[Receipt]:
+        """Signs bytes, which every party can read. accept_values lists a payout's ID that is correct although it looks like a missing value."""
         request = {"request_id": request_id, "key_id": key_id, "message": encode_base64(message)}
-        return self._messages.submit_request(lambda: _encode_json(request), lambda receipt: self._check_answer(receipt, request, "signature"))
+        override = {"accept_values": accept_values} if accept_values else {}
+        return self._messages.submit_request(lambda: _encode_json({**request, **override}), lambda receipt: self._check_answer(receipt, request, "signature"))
 
     def get_receipt(self, request_id: str) -> Future[Receipt]:
         """Returns the receipt of a logged request, without its instruction. "not_found" does not mean that it never will be logged."""

@@ -89,10 +89,10 @@ export class CustodyClient {
     });
   }
 
-  /** Signs bytes, which every party can read. */
-  async signMessage(requestID: string, keyID: string, message: Uint8Array): Promise<Receipt> {
+  /** Signs bytes, which every party can read. acceptValues lists a payout's ID that is correct although it looks like a missing value. */
+  async signMessage(requestID: string, keyID: string, message: Uint8Array, acceptValues?: readonly string[]): Promise<Receipt> {
     const encoded = encodeBase64(message);
-    return this.messages.submitRequest(() => encodeJSON({ request_id: requestID, key_id: keyID, message: encoded }),
+    return this.messages.submitRequest(() => encodeJSON({ request_id: requestID, key_id: keyID, message: encoded, accept_values: acceptValues }),
       (receipt) => this.checkReceipt(receipt, requestID, receipt.key_id === keyID && receipt.message === encoded));
   }
 

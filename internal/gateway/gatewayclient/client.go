@@ -22,6 +22,7 @@ import (
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/gateway/statuscodes"
+	"github.com/purlane/custody/internal/payoutfile/lint"
 	"github.com/purlane/custody/internal/platform/descriptors"
 	"github.com/purlane/custody/internal/platform/httpauth"
 	"github.com/purlane/custody/receipt"
@@ -155,16 +156,21 @@ func (c *Client) CancelRequest(ctx context.Context, request client.Request) (cli
 }
 
 // SignBatch calls POST /v1/sign-batch. After an error with CodeUnavailable the
-// outcome of every request is unknown.
+// outcome of every request is unknown. Like the SDK, it gets any valid request ID signed, so the caller checks the IDs.
 func (c *Client) SignBatch(ctx context.Context, requests []client.Request) ([]client.Result, error) {
+	type element struct {
+		client.Request
+		AcceptedValues []string `json:"accept_values,omitempty"`
+	}
 	batch := struct {
-		Requests  []client.Request   `json:"requests"`
+		Requests  []element          `json:"requests"`
 		Approvals []*client.Approval `json:"approvals,omitempty"`
-	}{requests, listApprovals(requests)}
-	if len(batch.Approvals) > 0 {
-		batch.Requests = slices.Clone(requests)
-		for i := range batch.Requests {
-			batch.Requests[i].Approvals = nil
+	}{make([]element, len(requests)), listApprovals(requests)}
+	for i, request := range requests {
+		request.Approvals = nil
+		batch.Requests[i].Request = request
+		if lint.CheckMissingID(request.RequestID) != nil {
+			batch.Requests[i].AcceptedValues = []string{request.RequestID}
 		}
 	}
 	body, err := json.Marshal(batch, allowInvalidUTF8)

@@ -29,7 +29,7 @@ func ListObjections(payout *receipt.Payout) (objections []Objection) {
 			objections = append(objections, Objection{field, value, cause})
 		}
 	}
-	addObjection("request_id", payout.RequestID, checkMissingID(payout.RequestID))
+	addObjection("request_id", payout.RequestID, CheckMissingID(payout.RequestID))
 	for _, name := range [...][2]string{{"beneficiary", payout.Beneficiary}, {"executing_bank", payout.ExecutingBank}, {"debtor_name", payout.DebtorName},
 		{"beneficiary_ultimate_name", payout.UltimateBeneficiary}, {"debtor_ultimate_name", payout.UltimateDebtor}} {
 		addObjection(name[0], name[1], checkMissingName(name[1]))
@@ -57,9 +57,9 @@ func mayContainMarker(id string) bool {
 	return strings.ContainsAny(id, `#[<(\`) || slices.ContainsFunc(markerParts, func(part string) bool { return strings.Contains(id, part) })
 }
 
-// checkMissingID refuses an ID that a program has built from a missing value. Every such payout
+// CheckMissingID refuses an ID that a program has built from a missing value. Every such payout
 // gets the same ID, so a later debt with equal fields counts as a retry, and is never paid.
-func checkMissingID(id string) error {
+func CheckMissingID(id string) error {
 	isFiller := len(id) >= len("XXX") && strings.Trim(id, "0Xx{-}") == ""
 	// PHP, Ruby and the shell format a missing value as nothing, which leaves only the prefix.
 	isBarePrefix := strings.TrimRight(id, "-_:/") != id && (!hasIrregularPart(id) || !strings.ContainsFunc(id, unicode.IsDigit) && !isRandomToken(id))

@@ -43,7 +43,7 @@ func checkValues(t *testing.T, field string, objected, permitted []string, setti
 
 func TestMissingValueIsNoIDBankOrPayee(t *testing.T) {
 	checkValues(t, "request_id",
-		[]string{"False", "false", "None", "payout-None", "INV/False/1", "po_undefined", "po-<nil>", "po-[object Object]", "po-NaN", "payout-NaN", "rent-2027-NaT", "payoutundefined", "INVOICEnull", "2027-", "m42-payout-", "PayOut-", "eBay-", "payout-", "po:", "po-" + nilUUID, "000"},
+		[]string{"False", "false", "None", "payout-None", "INV/False/1", "po_undefined", "po-<nil>", "po-[object Object]", "po-NaN", "payout-NaN", "rent-2027-NaT", "payoutundefined", "INVOICEnull", "2027-", "m42-payout-", "PayOut-", "eBay-", "eBayPayOut-", "eBayPayOut-42-", "myPayRunID_", "SEPAPayOut2027-", "payOutToVendor-", "eBayPayment-", "iOSPayOut-", "eBayPayOut-NaN", "payout-", "po:", "po-" + nilUUID, "000"},
 		[]string{"payout-1", "falsetto-7", "nan-bakery-1", "1.5", "total", "PPBqWA9-", "kXq_Zr-bTwYhLpAaRnQvE-", "0f8fad5b-d9cb-469f-a165-70867728950e"})
 	for _, field := range []string{"beneficiary", "executing_bank", "debtor_name", "beneficiary_ultimate_name", "debtor_ultimate_name"} {
 		checkValues(t, field,
@@ -95,7 +95,7 @@ func TestRandomIDsAreRarelyTakenForMissingValues(t *testing.T) {
 	for range idCount {
 		_, _ = random.Read(id[:]) // It never fails.
 		// The last character of 15 bytes can be any of the alphabet.
-		if checkMissingID(base64.RawURLEncoding.EncodeToString(id[:15])) != nil || checkMissingID(hex.EncodeToString(id[:])) != nil {
+		if CheckMissingID(base64.RawURLEncoding.EncodeToString(id[:15])) != nil || CheckMissingID(hex.EncodeToString(id[:])) != nil {
 			objectedCount++
 		}
 	}

@@ -7,6 +7,13 @@ import (
 	"unicode"
 )
 
+// wordPattern matches a capitalized word of at least three letters, with the consonant clusters that are usual in English.
+const (
+	onsetPattern = `([BCDFGHJKLMNPRSTVWZ]|[BCFGPS]l|[BCDFGPT]r|[CSTW]h|S[cptw]r?)`
+	codaPattern  = `([bdfgklmnprstvxy]|[lnr][cdfgkmnst]|ck|[cs][ht]|ll|ss|ff)`
+	wordPattern  = `(` + onsetPattern + `[aeiou]{1,2}|[AEIOU][aeiou]|[AEIOU]` + codaPattern + `[aeiou])` + codaPattern + `([lmrv]?[aeiou]` + codaPattern + `)*[es]?`
+)
+
 var (
 	// errorValueSyntax covers the translations of values such as #N/A and #REF!.
 	errorValueSyntax = compileLazily(`^(#[¡¿]?[\p{Lu}/0_]+[!?]|#N/[ABD]|#NV|#Н/Д|#{3,}|Err:\d{3})$`)
@@ -33,7 +40,10 @@ var (
 	base64Syntax = compileLazily(`^[\w+/-]{10,}=*$`)
 	// regularPartSyntax matches a part of an ID that is a word, a number, camelCase, or a code in one letter case.
 	regularPartSyntax = compileLazily(`^(([A-Z]?[a-z]{3,})([A-Z][a-z]{3,}|NULL|NaN|NaT)*\d*|\d+None|\d*(NaN|NaT)|[A-Z\d]+(null|undefined)|[A-Z\d]+|[a-z\d]+|[A-Z][a-z]+)$`)
-	lostWordSyntax    = compileLazily(`(^|\s)\?{3,}(\s|$)`)
+	// shortWordsSyntax matches camelCase with words that are too short for regularPartSyntax, such as eBayPayOut. Random text has
+	// such letter case too, so each word must be pronounceable.
+	shortWordsSyntax = compileLazily(`^([a-z]|my|[ei]?[A-Z]{2,4}|` + strings.ToLower(wordPattern) + `)?` + wordPattern + `((To|2)?` + wordPattern + `)+(ID|Id|No|\d*)$`)
+	lostWordSyntax   = compileLazily(`(^|\s)\?{3,}(\s|$)`)
 )
 
 // maxShortNumberLength covers the reformatted IDs with only hyphens, such as 18-Jan-27 and 1E-05.
@@ -78,7 +88,9 @@ func isRandomToken(text string) bool {
 }
 
 func hasIrregularPart(text string) bool {
-	return slices.ContainsFunc(splitParts(text), func(part string) bool { return !regularPartSyntax().MatchString(part) })
+	return slices.ContainsFunc(splitParts(text), func(part string) bool {
+		return !regularPartSyntax().MatchString(part) && !shortWordsSyntax().MatchString(part)
+	})
 }
 
 // IsTotalsLabel is true for "Total", "TOTAL_EUR" and "key-0 Total", but not for "total-1" or "payout:total-wine:7".
@@ -107,7 +119,7 @@ func CheckRequestID(id string) error {
 	case strings.ContainsAny(id[:1]+id[len(id)-1:], "\"'`"):
 		cause = "starts or ends with a quote"
 	default:
-		return checkMissingID(id)
+		return CheckMissingID(id)
 	}
 	return newChangedIDError(id, cause)
 }

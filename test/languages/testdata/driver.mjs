@@ -15,7 +15,7 @@ const client = new CustodyClient({
 });
 const methods = {
   sign_payout: (call) => client.signPayout(call.payout),
-  sign_message: (call) => client.signMessage(call.request_id, call.key_id, new TextEncoder().encode(call.message)),
+  sign_message: (call) => client.signMessage(call.request_id, call.key_id, new TextEncoder().encode(call.message), call.accept_values),
   get_receipt: (call) => client.getReceipt(call.request_id),
   cancel_request: (call) => client.cancelRequest(call.request_id, call.key_id),
   create_key: (call) => client.createKey(call.key_id),

@@ -20,7 +20,7 @@ client = CustodyClient(
 )
 methods = {
     "sign_payout": lambda call: client.sign_payout(call["payout"]),
-    "sign_message": lambda call: client.sign_message(call["request_id"], call["key_id"], call["message"].encode()),
+    "sign_message": lambda call: client.sign_message(call["request_id"], call["key_id"], call["message"].encode(), accept_values=call.get("accept_values", ())),
     "get_receipt": lambda call: client.get_receipt(call["request_id"]),
     "cancel_request": lambda call: client.cancel_request(call["request_id"], call["key_id"]),
     "create_key": lambda call: client.create_key(call["key_id"]),
