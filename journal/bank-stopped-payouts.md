@@ -39,10 +39,26 @@ A recovered ledger can lack the unbooked batch of a returned payout.
 At first the payout had to meet all rules again, so a void or expired replacement reached no batch, and the ledger [paid its first payout](bugs/money-recovery-pays-superseded-payout.md) after all.
 A journal record of the family would also have stopped that, but no hash would cover it.
 
-No check can notice a forgotten return before that booking. The backup, the payment system's hash and the log are then the same as if the bank had never recorded it.
-So the guide has the bank back up after a return, and tell the platform only after the booking.
-
 An omission also writes an empty batch, and the chain covers the omitted IDs. Otherwise a backup from before the omission passed the hash of the reduced batch, and exported it whole.
+
+## A recovery that skips the returns
+
+Before that booking, the backup, the payment system's hash and the log are the same as if the bank had never recorded the return. We first concluded that no check could notice it, and relied on the guide.
+That was wrong twice: the stored hash can change before a booking, and a return that is repeated too late [pays twice](bugs/bank-late-return-pays-twice.md). These options were judged from the code, and only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| A recovered ledger demands the statement that its returns are repeated | The ledger would have to recognize a restore by its inodes. That misses a snapshot and a new `init` before the first booking, and a statement proves nothing. |
+| Each run takes the returns, or their count, as a new option | If it is required, every bank's job breaks. If it is optional, the job that runs after a restore lacks it. |
+| The return replaces the stored hash by another of 64 digits | A new return on the restored ledger would print a hash without the lost one, and the bank would store that. |
+| A mark for each payout | It is exact, but some 14,000 stopped payouts would exceed the size of one argument. |
+| **A mark with the number of returns at a log size, appended to the hash** | Chosen. The bank's job already passes the hash, marks only accumulate until a booking, and the error names the `--log-size` to repeat. |
+
+A mark counts returns, and does not name them. So a mistyped ID that is also logged, or a new return at the same log size, can stand in for a lost one.
+
+A bank may not store the mark. So the ledger also compares a repeated return with the log's size at the payout's last listing. Refusing every earlier return would have been simpler,
+but an operator may run `accept` first to test the backup, and must then still be able to stop the payout. So the return is recorded, and lapses if the batch is booked with the payout.
+Equal sizes must pass: in a quiet log, a correct recovery of a booked and returned payout has the same journal. The known issues state that remainder.
 
 ## How a run finds the void payouts
 
