@@ -7,9 +7,12 @@ import (
 	"context"
 	"errors"
 	"flag"
+	"io"
 	"io/fs"
 	"log"
+	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -21,6 +24,7 @@ import (
 	"github.com/purlane/custody/internal/dev/loadgen"
 	"github.com/purlane/custody/internal/operator/clusterstatus"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/cluster"
 	"github.com/purlane/custody/test/largelog"
@@ -30,6 +34,9 @@ import (
 var (
 	directory       = flag.String("dir", "", "directory of the cluster; the backlog is built if it does not exist")
 	backlogSize     = flag.Uint64("requests", 1_500_000, "payouts in the backlog")
+	envelopeSize    = flag.Uint64("envelope-requests", 50, "payouts in each envelope of the backlog; 50 stands for 400 clients")
+	derivedKeyCount = flag.Int("derived-keys", 0, "derived keys; with any, the backlog has private payouts on them")
+	profilePath     = flag.String("replica-profile", "", "file for a CPU profile of the first returning party")
 	bandwidth       = flag.Int("bandwidth", 1000, "Mbit/s of each party")
 	roundTrip       = flag.Duration("rtt", packetnet.Reference.RoundTrip, "round trip between parties")
 	returningCount  = flag.Int("returning", 1, "parties that catch up")
@@ -42,7 +49,9 @@ const (
 	keyCount = 100
 	// basePort is free, because the cluster has its own network namespace.
 	basePort     = 7400
-	pollInterval = 20 * time.Millisecond
+	pollInterval = 50 * time.Millisecond
+	// settlingTime lets the servers end the checks of their stores that follow a start.
+	settlingTime = 2 * time.Second
 )
 
 func TestMain(m *testing.M) {
@@ -64,18 +73,34 @@ func startCluster(b *testing.B) *cluster.Cluster {
 		plan.ReplicaCommand = plan.ReplicaCommand[:slices.Index(plan.ReplicaCommand, "--cores")]
 		return nil
 	}
-	// KeepsRules lets an earlier release use the same directory.
-	return cluster.Start(b, devnet.Options{
-		Directory: *directory, BasePort: basePort, KeyCount: keyCount, GetLinkHost: packetnet.GetLinkHost, EditParty: useAllCores, KeepsRules: true,
-	})
+	options := devnet.Options{Directory: *directory, BasePort: basePort, KeyCount: keyCount, GetLinkHost: packetnet.GetLinkHost, EditParty: useAllCores}
+	if *derivedKeyCount > 0 {
+		options.DerivedKeyCount = derivedKeyCount
+	}
+	return cluster.Start(b, options)
 }
 
-// buildBacklog appends the blocks of a load of 100,000 payouts/s: 100 a second, with four envelopes each.
+func getSavedStorePath() string { return filepath.Join(*directory, "store-before-backlog") }
+
+// buildBacklog appends the blocks of a load of 100,000 payouts/s: 100 a second, with about 1,000 payouts each.
 func buildBacklog(b *testing.B) {
-	assert.RequireNoError(b, startCluster(b).Stop())
+	running := startCluster(b)
+	dataDirectory := running.GetParty(protocol.PartyCount).DataDirectory
+	assert.RequireNoError(b, running.Stop())
 	workload := largelog.Workload{KeyCount: keyCount, HasPayouts: true}
-	options := largelog.Options{Workload: workload, RequestCount: *backlogSize, RequestsPerEnvelope: 250, EnvelopesPerBlock: 4}
+	if *derivedKeyCount > 0 {
+		workload.KeyCount, workload.HasPrivatePayouts = *derivedKeyCount, true
+	}
+	const requestsPerMillisecond = 100
+	options := largelog.Options{
+		Workload: workload, RequestCount: *backlogSize, RequestsPerMillisecond: requestsPerMillisecond,
+		RequestsPerEnvelope: *envelopeSize, EnvelopesPerBlock: max(10*requestsPerMillisecond / *envelopeSize, 1),
+	}
+	lastBlockTime := time.Now().Add(time.Duration(*backlogSize/requestsPerMillisecond) * time.Millisecond)
+	// The returning parties keep their stores, so the keys are no part of what they fetch.
+	assert.RequireNoError(b, os.CopyFS(getSavedStorePath(), os.DirFS(storage.GetDirectory(dataDirectory))))
 	assert.RequireNoError(b, largelog.ExtendLog(b.Context(), *directory, options))
+	time.Sleep(time.Until(lastBlockTime))
 }
 
 // progress is a reading of one replica's metrics.
@@ -135,7 +160,18 @@ func startLiveLoad(b *testing.B, running *cluster.Cluster) (stop func()) {
 	}
 }
 
-// BenchmarkCatchUp wipes the last parties, and times the slowest from its first fetched byte until
+func saveProfile(b *testing.B, party *devnet.Party) {
+	request := assert.RequireValue(http.NewRequestWithContext(b.Context(), http.MethodGet, party.Replica.AdminURL+"/debug/pprof/profile?seconds=4", nil))
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		b.Error(err)
+		return
+	}
+	defer response.Body.Close()
+	assert.RequireNoError(b, os.WriteFile(*profilePath, assert.RequireValue(io.ReadAll(response.Body)), 0o600))
+}
+
+// BenchmarkCatchUp gives the last parties their store from before the backlog, and times the slowest from its first fetched byte until
 // it has applied the backlog. The failed and then the trickling parties are the first ones.
 func BenchmarkCatchUp(b *testing.B) {
 	if *directory == "" {
@@ -148,10 +184,14 @@ func BenchmarkCatchUp(b *testing.B) {
 	}
 	running, parties := startCluster(b), protocol.AllParties.ListMembers()
 	running.WaitForParties(b, protocol.AllParties)
+	time.Sleep(settlingTime)
 	returning := parties[protocol.PartyCount-*returningCount:]
 	for _, id := range returning {
 		running.GetParty(id).Kill()
 		assert.RequireNoError(b, os.RemoveAll(running.GetParty(id).DataDirectory))
+		store := storage.GetDirectory(running.GetParty(id).DataDirectory)
+		assert.RequireNoError(b, os.CopyFS(store, os.DirFS(getSavedStorePath())))
+		assert.RequireNoError(b, storage.AssignOwner(store, storage.NewOwner(running.Genesis, id)))
 	}
 	running.KillParties(protocol.NewPartySet(parties[:*failedCount]...))
 	links.SetBandwidth(*bandwidth)
@@ -171,6 +211,9 @@ func BenchmarkCatchUp(b *testing.B) {
 		assert.RequireNoError(b, party.Replica.Start())
 		measurements.Go(func() {
 			starts[i] = waitForProgress(b, party, func(current progress) bool { return current.fetchedBytes > 0 })
+			if i == 0 && *profilePath != "" {
+				measurements.Go(func() { saveProfile(b, party) })
+			}
 			ends[i] = waitForProgress(b, party, func(current progress) bool { return current.entryCount >= entryCount })
 		})
 	}
@@ -183,7 +226,7 @@ func BenchmarkCatchUp(b *testing.B) {
 	}
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(seconds, "catch-up-s")
-	b.ReportMetric(entryCount/seconds, "entries/s")
+	b.ReportMetric((entryCount-starts[0].entryCount)/seconds, "entries/s")
 	b.ReportMetric(fetchedBytes/1e6, "fetched-MB")
 	b.ReportMetric(hedgeCount, "hedges")
 	// The next run needs all seven, with their stores intact.

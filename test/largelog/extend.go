@@ -35,6 +35,8 @@ type Options struct {
 	// The requests have the numbers from FirstNumber onwards.
 	FirstNumber, RequestCount              uint64
 	RequestsPerEnvelope, EnvelopesPerBlock uint64
+	// RequestsPerMillisecond, unless 0, is the load in block time, which decides when snapshots are due.
+	RequestsPerMillisecond uint64
 	// EmptyBlockCount blocks without envelopes follow the requests.
 	EmptyBlockCount uint64
 	// DiscardsMessages removes the old blocks as it goes, which halves the store.
@@ -171,7 +173,7 @@ func (e *extender) planBlocks(ctx context.Context, parentTimeMS uint64, planned 
 	requestsPerBlock := e.RequestsPerEnvelope * e.EnvelopesPerBlock
 	blockCount := (e.RequestCount+requestsPerBlock-1)/requestsPerBlock + e.EmptyBlockCount
 	for i := range blockCount {
-		timestampMS := parentTimeMS + min(i*requestsPerBlock, e.RequestCount)/requestsPerMillisecond
+		timestampMS := parentTimeMS + min(i*requestsPerBlock, e.RequestCount)/cmp.Or(e.RequestsPerMillisecond, requestsPerMillisecond)
 		next := &pendingBlock{block: protocol.Block{TimestampMS: timestampMS}, isLast: i == blockCount-1, prepared: make(chan error, 1)}
 		go func() {
 			next.prepared <- e.prepareEnvelopes(next, e.FirstNumber+i*requestsPerBlock, e.FirstNumber+min((i+1)*requestsPerBlock, e.RequestCount))
@@ -191,8 +193,7 @@ func (e *extender) prepareEnvelopes(next *pendingBlock, begin, end uint64) error
 			request, salt := e.BuildRequest(number)
 			requests = append(requests, protocoltest.SaltedRequest{ID: request.RequestID, KeyID: request.KeyID, Salt: salt, Message: request.Message})
 		}
-		notAfter := time.UnixMilli(int64(next.block.TimestampMS))
-		envelope, err := protocol.ParseEnvelope(protocoltest.SignSaltedRequests(clusterID, notAfter, e.gateway.SubmitterID, e.gateway.SubmitterKey, requests))
+		envelope, err := protocol.ParseEnvelope(e.signEnvelope(clusterID, time.UnixMilli(int64(next.block.TimestampMS)), requests))
 		if err != nil {
 			return err
 		}
@@ -200,6 +201,18 @@ func (e *extender) prepareEnvelopes(next *pendingBlock, begin, end uint64) error
 		next.block.Envelopes = append(next.block.Envelopes, protocol.EnvelopeRef{Digest: envelope.Digest, Origin: 1, Size: uint32(len(envelope.Bytes))})
 	}
 	return nil
+}
+
+func (e *extender) signEnvelope(clusterID protocol.Digest, notAfter time.Time, requests []protocoltest.SaltedRequest) []byte {
+	if !e.HasPrivatePayouts {
+		return protocoltest.SignSaltedRequests(clusterID, notAfter, e.gateway.SubmitterID, e.gateway.SubmitterKey, requests)
+	}
+	builder := protocol.NewEnvelopeBuilder(e.gateway.SubmitterID)
+	builder.PackPrivatePayouts()
+	for _, request := range requests {
+		builder.AddRequest(request.ID, request.KeyID, request.Message)
+	}
+	return builder.Sign(clusterID, notAfter, e.gateway.SubmitterKey)
 }
 
 func (e *extender) storeBlocks(ctx context.Context, parent *protocol.Block, planned <-chan *pendingBlock, stored chan<- *pendingBlock) error {

@@ -18,6 +18,8 @@ type Workload struct {
 	// HasPayouts selects payout messages with random fields and salts. Otherwise
 	// the requests differ only in ID and key, which makes the store smallest.
 	HasPayouts bool
+	// HasPrivatePayouts makes those payouts private, with UUIDs, on the cluster's derived keys. Their salts are random.
+	HasPrivatePayouts bool
 }
 
 var (
@@ -41,13 +43,19 @@ func (w Workload) BuildRequest(number uint64) (request client.Request, salt [rec
 	for range 2 + random.IntN(4) {
 		name += nameSyllables[random.IntN(len(nameSyllables))]
 	}
+	keyNumber := rand.NewZipf(random, 1.1, 1, uint64(w.KeyCount-1)).Uint64()
 	payout := receipt.Payout{
 		RequestID:   fmt.Sprintf("payout-2027-%010d", number),
-		KeyID:       devnet.GetKeyID(int(rand.NewZipf(random, 1.1, 1, uint64(w.KeyCount-1)).Uint64())),
+		KeyID:       devnet.GetKeyID(int(keyNumber)),
 		Amount:      receipt.Amount{Currency: euro, MinorUnits: 1 + random.Uint64N(1000<<random.IntN(14))},
 		Beneficiary: name + " " + legalForms[random.IntN(len(legalForms))],
 		Reference:   fmt.Sprintf("Invoice 2027-%06d", random.IntN(1e6)),
 		Account:     generateIBAN(random), ExecutingBank: []string{"DEUTDEFF", "COBADEFF"}[random.IntN(2)], PayBy: "2099-01-31",
+	}
+	if w.HasPrivatePayouts {
+		payout.RequestID = fmt.Sprintf("%x-%x-%x-%x-%x", salt[:4], salt[4:6], salt[6:8], salt[8:10], salt[10:])
+		payout.KeyID = devnet.NamespacePrefix + strconv.FormatUint(keyNumber, 10)
+		payout.BlindingID, payout.InstructionHash = "0123abcd", receipt.HashInstruction(salt[:], []byte(payout.Reference))
 	}
 	message, err := payout.BuildMessage()
 	if err != nil {
