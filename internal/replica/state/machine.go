@@ -3,7 +3,6 @@ package state
 import (
 	"fmt"
 	"math"
-	"sync"
 
 	"github.com/purlane/custody/internal/crypto/dkg"
 	"github.com/purlane/custody/internal/crypto/frost"
@@ -11,6 +10,7 @@ import (
 	"github.com/purlane/custody/internal/governance/keytable"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/platform/paged"
+	"github.com/purlane/custody/internal/platform/rwlock"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/storage"
 )
@@ -59,7 +59,7 @@ type Machine struct {
 	// mutex guards the fields below. Only the Apply goroutine writes them, so it
 	// reads them without the lock. It never holds the lock during I/O. The governance state's
 	// spending belongs to the Apply goroutine alone.
-	mutex           sync.RWMutex
+	mutex           rwlock.Mutex
 	timestampMS     uint64 // of the latest block
 	applied         *appliedSet
 	governanceState *governance.State

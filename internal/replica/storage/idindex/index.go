@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/purlane/custody/internal/platform/rwlock"
 )
 
 // FingerprintBits is the width of a fingerprint.
@@ -88,7 +90,7 @@ type Index struct {
 	// manifestBody is what was last written to the manifest.
 	manifestBody []byte
 
-	mutex sync.RWMutex
+	mutex rwlock.Mutex
 	// changed is signalled when frozen, runs, err or the filter of a run changes.
 	changed *sync.Cond
 	active  *memtable
