@@ -138,20 +138,6 @@ func hashChunks(chunks []*chunk, begin, end int) {
 	}
 }
 
-// fillChunks stores and hashes leaves from position begin of first on. It returns first and the
-// new chunks, of which all but the last are full.
-func fillChunks(first *chunk, begin int, leaves []leaf) []*chunk {
-	chunks := append(make([]*chunk, 0, 2+len(leaves)/fanOut), first)
-	for position, rest := begin, leaves; len(rest) > 0; position = 0 {
-		copiedCount := copy(chunks[len(chunks)-1].leaves[position:], rest)
-		if rest = rest[copiedCount:]; position+copiedCount == fanOut {
-			chunks = append(chunks, new(chunk))
-		}
-	}
-	hashChunks(chunks, begin, begin+len(leaves))
-	return chunks
-}
-
 // appendLeaves returns the canonical encoding of leaves. Each has the varints
 // key number, entry length and secret length; the entry; the secret; and for a
 // request, the varints of its locator, relative to the previous one. If the

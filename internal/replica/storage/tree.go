@@ -19,8 +19,6 @@ const (
 	maxCachedChunkSize = 8 << 10
 	// oldChunkDivisor divides limits.cacheSlots for the chunks that were read from disk.
 	oldChunkDivisor = 4
-	// maxRetainedBufferSize holds the records of about 10,000 requests.
-	maxRetainedBufferSize = 1 << 20
 )
 
 // tree is the log: its entries, their private data and the RFC 6962 hashes. Its
@@ -44,10 +42,6 @@ type tree struct {
 	hashMutex sync.Mutex
 	// unwritten has the records of each level that the running append has completed.
 	unwritten [levelCount][][]byte
-	buffer    []byte
-	// compressed is the scratch space of the records in unwritten.
-	compressed []byte
-	compressor recordCompressor
 }
 
 // treeHead is a version of the tree. Its full records are in the tables, and a
@@ -136,9 +130,8 @@ func (t *tree) hashQueuedLeaves() error {
 	}
 	head := *t.head.Load()
 	oldSize := head.size
-	for _, leaves := range queue {
-		head.addLeaves(leaves)
-	}
+	encoders := head.addLeaves(queue)
+	defer releaseEncoders(encoders)
 	for level, records := range t.unwritten {
 		if err := t.tables[level].Put(countRecords(oldSize, level), records...); err != nil {
 			return fmt.Errorf("write level %d of the log: %w", level, err)
@@ -146,52 +139,63 @@ func (t *tree) hashQueuedLeaves() error {
 		clear(records)
 		t.unwritten[level] = records[:0]
 	}
-	t.compressed = t.compressed[:0]
-	if cap(t.compressed) > maxRetainedBufferSize {
-		t.compressed = nil
-	}
 	return head.publishHead()
 }
 
-// compressRecord returns a slice that is valid until the running append has written it.
-func (t *tree) compressRecord(record []byte) []byte {
-	start := len(t.compressed)
-	t.compressed = t.compressor.appendCompressed(t.compressed, record)
-	return t.compressed[start:]
+// addLeaves hashes and encodes the chunks on several cores, and then links them in order.
+// The records in unwritten are valid until the caller releases the result.
+func (h *treeHead) addLeaves(queue [][]leaf) []*recordEncoder {
+	begin := int(h.size % fanOut)
+	chunks, end := h.fillChunks(queue)
+	encoders, branchEncoder := hashChunkGroups(chunks, begin, end), acquireEncoder()
+	h.size -= uint64(begin)
+	for _, full := range chunks[:len(chunks)-1] {
+		h.linkChunk(full, branchEncoder)
+		h.size += fanOut
+	}
+	h.edgeChunk = chunks[len(chunks)-1].chunk
+	h.size += uint64(end % fanOut)
+	return append(encoders, branchEncoder)
 }
 
-func (h *treeHead) addLeaves(leaves []leaf) {
-	chunks := fillChunks(h.edgeChunk, int(h.size%fanOut), leaves)
-	for i := range leaves {
-		if data := leaves[i].data; data[0] == receipt.TypeActivation {
-			if activation, err := receipt.ParseActivationEntry(data); err == nil {
-				h.dictionary.addKey(activation.PublicKey)
+// fillChunks stores the leaves from the edge chunk on, and adds the activated keys to the dictionary. All chunks
+// but the last are full. end is the position after the last leaf, which counts from the first of the edge chunk.
+func (h *treeHead) fillChunks(queue [][]leaf) (chunks []pendingChunk, end int) {
+	chunks, end = []pendingChunk{{chunk: h.edgeChunk}}, int(h.size%fanOut)
+	for _, leaves := range queue {
+		for i := range leaves {
+			if data := leaves[i].data; data[0] == receipt.TypeActivation {
+				if activation, err := receipt.ParseActivationEntry(data); err == nil {
+					h.dictionary.addKey(activation.PublicKey)
+				}
+			}
+			last := &chunks[len(chunks)-1]
+			last.leaves[end%fanOut] = leaves[i]
+			if end++; end%fanOut == 0 {
+				last.dictionary = h.dictionary
+				chunks = append(chunks, pendingChunk{chunk: new(chunk)})
 			}
 		}
-		if h.size%fanOut == fanOut-1 {
-			h.completeChunk()
-			h.edgeChunk, chunks = chunks[1], chunks[1:]
-		}
-		h.size++
 	}
+	return chunks, end
 }
 
-// completeChunk encodes the chunk that the leaf at index size has filled, and
-// the branches that it fills in turn.
-func (h *treeHead) completeChunk() {
-	h.buffer = appendLeaves(h.buffer[:0], h.edgeChunk.leaves[:], &h.dictionary)
-	if len(h.buffer) <= maxCachedChunkSize {
-		h.recentChunks.put(countRecords(h.size, 0), h.edgeChunk)
+// linkChunk adds the full chunk that starts at index size to its parent, and encodes the branches that it fills in turn.
+func (h *treeHead) linkChunk(full pendingChunk, encoder *recordEncoder) {
+	if full.encodedSize <= maxCachedChunkSize {
+		h.recentChunks.put(countRecords(h.size, 0), full.chunk)
 	}
-	hash := h.edgeChunk.nodes[1]
+	hash, digest, record := full.nodes[1], full.digest, full.record
 	for level := 1; ; level++ {
-		h.unwritten[level-1] = append(h.unwritten[level-1], h.compressRecord(h.buffer))
+		h.unwritten[level-1] = append(h.unwritten[level-1], record)
 		parent := h.edgeBranches[level]
-		if !parent.setChild(countEdgeChildren(h.size, level), hash, sha256.Sum256(h.buffer)) {
+		if !parent.setChild(countEdgeChildren(h.size, level), hash, digest) {
 			return
 		}
 		h.branches[level].put(countRecords(h.size, level), parent)
-		h.buffer, hash, h.edgeBranches[level] = parent.appendChildren(h.buffer[:0], fanOut), parent.nodes[1], new(branch)
+		encoder.canonical = parent.appendChildren(encoder.canonical[:0], fanOut)
+		record, digest = encoder.storeRecord()
+		hash, h.edgeBranches[level] = parent.nodes[1], new(branch)
 	}
 }
 
