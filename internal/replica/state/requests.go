@@ -25,6 +25,8 @@ type requestSequencer struct {
 	firstIndex uint64 // of entries[0]
 	entries    []storage.Entry
 	buffer     []byte // holds the Data of all entries
+	// prefetchSum keeps the compiler from removing the loads of prefetchRequests.
+	prefetchSum byte
 }
 
 func newRequestSequencer(machine *Machine) *requestSequencer {
@@ -45,6 +47,18 @@ func (s *requestSequencer) beginEnvelope(submitterID string, submitter *governan
 	s.entries, s.buffer = s.entries[:0], s.buffer[:0]
 	s.machine.table.Prefetch(batch.keyNumbers)
 	return s.loadOwners(s.machine.log, s.machine.blockVersion, &batch.lookup)
+}
+
+// prefetchRequests loads the IDs and the commitments, which another core has written long
+// before during a catch-up. In a loop of their own, the cache misses overlap.
+func (s *requestSequencer) prefetchRequests(requests []protocol.Request) {
+	var sum byte
+	for position := range requests {
+		if request := &requests[position]; len(request.ID) > 0 && len(request.Opening) > 0 {
+			sum += request.ID[0] + request.Opening[0] + s.batch.commitments[position][0]
+		}
+	}
+	s.prefetchSum += sum
 }
 
 // applyRequests is the serial bottleneck of the service. It allocates only the
@@ -71,6 +85,7 @@ func (m *Machine) applyRequests(origin location, prepared *Prepared) (*Outcome, 
 		return nil, err
 	}
 	sequencer.approvals = m.checkApprovals(envelope, batch.approvals).evidence
+	sequencer.prefetchRequests(envelope.Requests)
 	outcome := outcomeBuilder{indexes: make([]uint64, 0, requestCount)}
 	for position := range envelope.Requests {
 		outcome.addResult(sequencer.sequenceRequest(envelope.Kind, position, &envelope.Requests[position]))
@@ -194,6 +209,8 @@ func (s *requestSequencer) addRequest(position int, request *protocol.Request) (
 		AttachmentOffset: request.OpeningOffset,
 		Attachment:       request.Opening,
 		KeyNumber:        uint32(number) + 1,
+		Probe:            s.batch.lookup.probe,
+		ProbePosition:    position,
 	})
 	return loggedRequest{index: index, requestID: request.ID, keyID: request.KeyID, submitterID: s.submitterID, salt: request.Opening[:protocol.SaltSize], commitment: entry.Commitment}, nil
 }

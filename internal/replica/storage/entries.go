@@ -26,6 +26,9 @@ type Entry struct {
 	// KeyNumber is, for a request, the number of activation entries up to and including that of its key.
 	// With 0 the store keeps all 32 bytes of the public key. It must be the same at all parties.
 	KeyNumber uint32
+	// Probe, unless nil, has RequestID at ProbePosition. It spares the writer the hash of that ID.
+	Probe         *Probe
+	ProbePosition int
 }
 
 // Record is a stored entry and its attachment, if it has one.
@@ -91,11 +94,7 @@ func (s *Store) appendEntries(height uint64, envelopePosition int, entries []Ent
 			s.oldUUIDs.isRequired.Store(startsRules(entry.Data, protocol.BlockVersion6))
 		}
 	}
-	for i, fingerprint := range live.ComputeFingerprints(len(s.pairs), func(input []byte, i int) []byte {
-		return s.appendIndexKey(input, s.pairs[i].Index, entries[s.pairs[i].Index-firstIndex].RequestID)
-	}) {
-		s.pairs[i].Fingerprint = fingerprint
-	}
+	s.setFingerprints(live, firstIndex, entries)
 	// The index goes first, so that every readable entry can be found by its ID.
 	if err := live.Insert(s.pairs, firstIndex+uint64(len(entries))); err != nil {
 		return err
@@ -107,6 +106,34 @@ func (s *Store) appendEntries(height uint64, envelopePosition int, entries []Ent
 		}
 	}
 	return nil
+}
+
+// setFingerprints completes s.pairs, which belong to some of the entries from firstIndex.
+func (s *Store) setFingerprints(live *idindex.Index, firstIndex uint64, entries []Entry) {
+	var unknown []*idindex.Pair
+	for i := range s.pairs {
+		pair, isKnown := &s.pairs[i], false
+		if pair.Fingerprint, isKnown = s.findFingerprint(live, pair.Index, &entries[pair.Index-firstIndex]); !isKnown {
+			unknown = append(unknown, pair)
+		}
+	}
+	for i, fingerprint := range live.ComputeFingerprints(len(unknown), func(input []byte, i int) []byte {
+		return s.appendIndexKey(input, unknown[i].Index, entries[unknown[i].Index-firstIndex].RequestID)
+	}) {
+		unknown[i].Fingerprint = fingerprint
+	}
+}
+
+// findFingerprint returns the fingerprint in live of the entry at index, if its probe has computed that.
+func (s *Store) findFingerprint(live *idindex.Index, index uint64, entry *Entry) (fingerprint uint64, isKnown bool) {
+	if entry.Probe == nil || !s.hasCanonicalKey(index) {
+		return 0, false
+	}
+	found, position := entry.Probe.findings.Load(), entry.ProbePosition
+	if found == nil || found.index != live || position >= len(found.fingerprints) || !bytes.Equal(entry.Probe.ids[position], entry.RequestID) {
+		return 0, false
+	}
+	return found.fingerprints[position], true
 }
 
 // SaltedEntry is a stored entry and, if it is a request, its salt.

@@ -53,7 +53,7 @@ func (x *requestIndex) lacksOldUUIDs(probe *Probe, found *findings) bool {
 
 // getOldUUIDKey returns the key of the entry at index in the index of the old UUIDs, or nil if its request ID, id, is none.
 func (x *requestIndex) getOldUUIDKey(index uint64, id []byte) []byte {
-	if begin := x.canonicalKeysBegin.Load(); begin != 0 && index >= begin {
+	if x.hasCanonicalKey(index) {
 		return nil
 	}
 	var buffer [protocol.MaxRequestIDSize]byte

@@ -22,9 +22,15 @@ func startsRules(entry []byte, blockVersion uint8) bool {
 	return entry[0] == receipt.TypeRules && len(entry) > receipt.EntryHeaderSize && entry[receipt.EntryHeaderSize] >= blockVersion
 }
 
+// hasCanonicalKey reports whether the entry at index is indexed under the canonical form of its request ID.
+func (x *requestIndex) hasCanonicalKey(index uint64) bool {
+	begin := x.canonicalKeysBegin.Load()
+	return begin != 0 && index >= begin
+}
+
 // appendIndexKey appends the key of the entry at index, whose request ID is id.
 func (x *requestIndex) appendIndexKey(dst []byte, index uint64, id []byte) []byte {
-	if begin := x.canonicalKeysBegin.Load(); begin != 0 && index >= begin {
+	if x.hasCanonicalKey(index) {
 		return receipt.AppendCanonicalRequestID(dst, id)
 	}
 	return append(dst, id...)

@@ -185,3 +185,26 @@ func TestOtherSpellingsCostNoReadsWithoutEarlierRequests(t *testing.T) {
 		}
 	}
 }
+
+func TestEntryIsIndexedUnderItsOwnKeyWhateverItsProbe(t *testing.T) {
+	store := openTestStore(t, t.TempDir())
+	assert.RequireNoError(t, store.AppendBlock(newEmptyBlock(1), nil))
+	ids := []string{formatUpperUUID(0), formatUpperUUID(1), "own position", "other position"}
+	probe := store.ProbeRequests(convertIDs(ids...))
+	listMatchedIDs(t, store, probe)
+	var entries []Entry
+	for i, probePosition := range []int{0, 1, 2, 2} {
+		if i == 1 {
+			entries = append(entries, newRulesEntry(protocol.BlockVersion5))
+		}
+		entry := newRequestEntry(ids[i])
+		entry.Probe, entry.ProbePosition = probe, probePosition
+		entries = append(entries, entry)
+	}
+	assert.RequireNoError(t, store.AppendEntries(1, 0, entries))
+	for index, entry := range entries {
+		if entry.Probe != nil && !assert.RequireValue(store.IsIndexed(uint64(index), entry.RequestID)) {
+			t.Errorf("entry %d is not indexed under the key of %q", index, entry.RequestID)
+		}
+	}
+}
