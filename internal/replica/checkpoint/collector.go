@@ -19,6 +19,9 @@ const (
 	// maxHeads bounds the retained tree heads, and each peer's cosignatures on
 	// sizes that the local tree has not reached.
 	maxHeads = 1024
+	// recentHeadCount is the number of heads for whose own checkpoint a job may still wait
+	// at a returning party. A later checkpoint covers the older ones.
+	recentHeadCount = 64
 	// maxAge and maxClockLead bound a cosignature's time around the local clock.
 	// A verifier may reject a whole note for one time in the future, so the lead
 	// is only the distance between two clocks that are both 5 s from a block's.
@@ -82,12 +85,15 @@ type Collector struct {
 	// aheadCount is the number of peers with a cosignature in early.
 	aheadCount atomic.Int32
 
-	mutex sync.Mutex // guards the fields below and those of every head
-	heads []*head    // ascending by size
+	// cosignMutex guards the next two fields. It is acquired before mutex, and unlike mutex it is held during I/O.
+	cosignMutex sync.Mutex
 	// durableSize is the size of the last head that this party has cosigned.
 	durableSize uint64
 	// lastTimestamp is that of this party's last cosignature, or at first the saved bound.
 	lastTimestamp uint64
+
+	mutex sync.Mutex // guards the fields below and those of every head
+	heads []*head    // ascending by size
 	// early holds each peer's unverified cosignatures above the last head, ascending by size.
 	early [protocol.PartyCount + 1][]*wire.SizedCosignature
 	// firstSizes holds the size of each peer's first cosignature, which was its latest.
@@ -106,7 +112,8 @@ func NewCollector(config Config) *Collector {
 }
 
 // AddHead takes the tree head at the end of each finalized block, in order. The
-// block need not be durable: five peers' cosignatures are a quorum too.
+// block need not be durable: five peers' cosignatures are a quorum too. A party that is
+// catching up retains only the recent heads, so it neither verifies nor sends cosignatures on the others.
 func (c *Collector) AddHead(size uint64, root [32]byte) {
 	if size <= c.config.Membership.Switch.TreeSize {
 		return // Only the members of an earlier epoch cosign it.
@@ -119,7 +126,10 @@ func (c *Collector) AddHead(size uint64, root [32]byte) {
 		if last.size >= size {
 			return
 		}
-		last.supersededAt = added.createdAt
+		last.supersededAt = cmp.Or(last.supersededAt, added.createdAt)
+	}
+	if !c.config.IsCaughtUp() && c.isOutdated(size) {
+		return
 	}
 	if len(c.heads) == maxHeads {
 		c.heads[0].wakeWaiters()
@@ -137,6 +147,17 @@ func (c *Collector) AddHead(size uint64, root [32]byte) {
 		}
 		c.early[peer] = queue
 	}
+}
+
+// isOutdated reports whether three peers, of which one is honest, have cosigned recentHeadCount larger trees.
+func (c *Collector) isOutdated(size uint64) bool {
+	peerCount := 0
+	for _, queue := range c.early {
+		if len(queue) >= recentHeadCount && queue[len(queue)-recentHeadCount].Size > size {
+			peerCount++
+		}
+	}
+	return peerCount >= protocol.WeakQuorum
 }
 
 // Receive takes a cosignature from peer, and ignores it unless it is valid and useful.

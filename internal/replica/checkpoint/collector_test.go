@@ -380,3 +380,52 @@ func isClosed(signal <-chan struct{}) bool {
 		return false
 	}
 }
+
+func TestReturningPartySkipsOutdatedHeads(t *testing.T) {
+	const lastSize = 3 * recentHeadCount
+	for name, test := range map[string]struct {
+		isCaughtUp    bool
+		peers         []protocol.PartyID
+		expectedCount int
+	}{
+		"behind three peers":        {false, []protocol.PartyID{2, 3, 4}, recentHeadCount},
+		"behind two possible liars": {false, []protocol.PartyID{2, 3}, lastSize - 1},
+		"caught up":                 {true, []protocol.PartyID{2, 3, 4}, lastSize - 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			collector, sender := newTestCollector(t)
+			cosignHead(collector, 1)
+			sender.takeTimestamps(t)
+			collector.config.IsCaughtUp = func() bool { return test.isCaughtUp }
+			for size := uint64(2); size <= lastSize; size++ {
+				receiveFrom(collector, size, test.peers...)
+			}
+			for size := uint64(2); size <= lastSize; size++ {
+				collector.AddHead(size, getRoot(size))
+			}
+			collector.Cosign(lastSize)
+			if count := len(sender.takeTimestamps(t)); count != test.expectedCount {
+				t.Errorf("the party cosigned %d heads, expected %d", count, test.expectedCount)
+			}
+			receiveFrom(collector, lastSize, 5, 6)
+			expectCosignedSize(t, collector, lastSize)
+		})
+	}
+}
+
+func TestResendOmitsOlderHeadsWithQuorum(t *testing.T) {
+	const lastSize = 2 * recentHeadCount
+	collector, sender := newTestCollector(t)
+	for size := uint64(1); size <= lastSize; size++ {
+		cosignHead(collector, size)
+		if size > 1 {
+			receiveFrom(collector, size, 2, 3, 4, 5)
+		}
+	}
+	sender.takeTimestamps(t)
+	collector.Resend(6)
+	resent := sender.takeTimestamps(t)
+	if len(resent) != recentHeadCount+1 || resent[1] == 0 || resent[lastSize] == 0 {
+		t.Errorf("the resent sizes are %v, expected 1 and the last %d", slices.Sorted(maps.Keys(resent)), recentHeadCount)
+	}
+}

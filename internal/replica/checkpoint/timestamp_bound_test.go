@@ -1,9 +1,12 @@
 package checkpoint
 
 import (
+	"bytes"
 	"context"
 	"os"
 	"path/filepath"
+	"runtime"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -89,4 +92,39 @@ func TestFullTimestampLogIsReplaced(t *testing.T) {
 	if size := bound.log.Size(); size >= maxTimestampLogBytes || next.lastTimestamp != collector.lastTimestamp {
 		t.Errorf("the log has %d bytes and the bound %d, expected one record with %d", size, next.lastTimestamp, collector.lastTimestamp)
 	}
+}
+
+func TestSlowWriteOfTimestampBoundDelaysNoOtherCall(t *testing.T) {
+	const timeout = time.Minute
+	collector, _ := newTestCollector(t)
+	collector.AddHead(5, getRoot(5))
+	// A running write holds this mutex.
+	bound := collector.config.TimestampBound
+	bound.mutex.Lock()
+	var cosigner sync.WaitGroup
+	defer cosigner.Wait()
+	defer bound.mutex.Unlock()
+	cosigner.Go(func() { collector.Cosign(5) })
+	for !isInsideFunction("saveTimestamp") {
+		time.Sleep(time.Millisecond)
+	}
+
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		collector.AddHead(9, getRoot(9))
+		receiveFrom(collector, 9, 2, 3, 4, 5, 6)
+	}()
+	select {
+	case <-finished:
+		expectCosignedSize(t, collector, 9)
+	case <-time.After(timeout):
+		t.Errorf("AddHead and Receive have waited for the write for %s", timeout)
+	}
+}
+
+// isInsideFunction reports whether the stack of any goroutine has the function.
+func isInsideFunction(name string) bool {
+	stacks := make([]byte, 1<<20)
+	return bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte(name+"("))
 }
