@@ -40,6 +40,9 @@ type laneProperties struct {
 	maxStripeCount int
 	// isRedundant sends each chunk on two stripes, so that one lost packet delays nothing.
 	isRedundant bool
+	// outlastsPause lets the listener keep the connection of a paused dialer, whose kernel still acknowledges the keepalives.
+	// The listener of such a lane only answers requests, so no stale frames queue up, and the resumed process needs no handshake.
+	outlastsPause bool
 	// maxConnectionsPerKey bounds the accepted connections. It is 0 for a lane that admits any key.
 	maxConnectionsPerKey int
 }
@@ -56,7 +59,7 @@ var lanes = map[Lane]laneProperties{
 	LaneControl:   {maxFrameSize: 256 << 10, maxStripeCount: 4, isRedundant: true, maxConnectionsPerKey: maxPeerConnections},
 	LaneEnvelopes: {maxFrameSize: 3 << 20, maxStripeCount: 8, maxConnectionsPerKey: maxPeerConnections},
 	LaneSigning:   {maxFrameSize: 256 << 10, maxStripeCount: 2, maxConnectionsPerKey: maxPeerConnections},
-	LaneStore:     {maxFrameSize: 32 << 20, maxStripeCount: 16, maxConnectionsPerKey: maxPeerConnections},
+	LaneStore:     {maxFrameSize: 32 << 20, maxStripeCount: 16, outlastsPause: true, maxConnectionsPerKey: maxPeerConnections},
 	LaneSigner:    {maxFrameSize: 8 << 20, maxStripeCount: 1, maxConnectionsPerKey: maxSignerConnections},
 	LaneClient:    {maxFrameSize: 4 << 20, maxStripeCount: maxStripeCount},
 	LaneEpochs:    {maxFrameSize: 16 << 10, maxStripeCount: 1},

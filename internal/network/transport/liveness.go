@@ -47,11 +47,25 @@ var processStart = time.Now()
 // so a suspension of this process is not attributed to the peer. The intervals of
 // all connections are aligned, so an idle process wakes once for all of them.
 func (c *Conn) monitorLiveness() {
+	var acknowledgedBytes uint64
 	for wait.SleepUntil(c.ctx, time.Now().Truncate(keepaliveInterval).Add(keepaliveInterval)) == nil {
+		// A connection across a partition must end, because TCP's backoff would stall it long after the partition.
+		previousBytes := acknowledgedBytes
+		if lanes[c.lane].outlastsPause && c.dialStripes == nil {
+			acknowledgedBytes = c.countAcknowledgedBytes()
+		}
 		c.sendMarker(keepaliveMarker)
 		c.intervalBytes.Store(0)
-		if c.isReceiving.Load() && c.idleTickCount.Add(1) > int64(idleTimeout/keepaliveInterval) {
+		if c.isReceiving.Load() && c.idleTickCount.Add(1) > int64(idleTimeout/keepaliveInterval) && acknowledgedBytes == previousBytes {
 			c.cancel(errIdle)
 		}
 	}
+}
+
+// countAcknowledgedBytes returns 0 on a system that does not report them.
+func (c *Conn) countAcknowledgedBytes() (byteCount uint64) {
+	for _, s := range c.getStripes() {
+		byteCount += s.socket.getSendState().acknowledgedBytes
+	}
+	return byteCount
 }
