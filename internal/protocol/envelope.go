@@ -268,8 +268,13 @@ func (e *Envelope) parseRequests(content []byte) error {
 // VerifySignature reports whether submitterKey signed this envelope for
 // the given cluster.
 func (e *Envelope) VerifySignature(clusterID Digest, submitterKey ed25519.PublicKey) bool {
+	return curve.VerifySignatures([]curve.SignedMessage{e.BuildSignedMessage(clusterID, submitterKey)})[0]
+}
+
+// BuildSignedMessage returns what VerifySignature checks, so that a caller can check many envelopes together.
+func (e *Envelope) BuildSignedMessage(clusterID Digest, submitterKey ed25519.PublicKey) curve.SignedMessage {
 	message := BuildSigningInput(envelopeContext, clusterID, e.contentHash[:])
-	return curve.VerifySignatures([]curve.SignedMessage{{PublicKey: [ed25519.PublicKeySize]byte(submitterKey), Message: message, Signature: e.signature}})[0]
+	return curve.SignedMessage{PublicKey: [ed25519.PublicKeySize]byte(submitterKey), Message: message, Signature: e.signature}
 }
 
 // GetRetainedSize returns the memory that Bytes and Frame take together.

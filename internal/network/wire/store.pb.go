@@ -255,7 +255,9 @@ type HeaderRange struct {
 	// Without last_height, the response starts at first_height and ends with a certificate.
 	FirstHeight uint64 `protobuf:"varint,1,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
 	// With it, the response ends at last_height and starts at or above first_height.
-	LastHeight    uint64 `protobuf:"varint,2,opt,name=last_height,json=lastHeight,proto3" json:"last_height,omitempty"`
+	LastHeight uint64 `protobuf:"varint,2,opt,name=last_height,json=lastHeight,proto3" json:"last_height,omitempty"`
+	// Unless it is 0, a response without last_height ends at the first certificate after this many bytes of blocks.
+	ByteLimit     uint32 `protobuf:"varint,3,opt,name=byte_limit,json=byteLimit,proto3" json:"byte_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,6 +302,13 @@ func (x *HeaderRange) GetFirstHeight() uint64 {
 func (x *HeaderRange) GetLastHeight() uint64 {
 	if x != nil {
 		return x.LastHeight
+	}
+	return 0
+}
+
+func (x *HeaderRange) GetByteLimit() uint32 {
+	if x != nil {
+		return x.ByteLimit
 	}
 	return 0
 }
@@ -836,11 +845,13 @@ const file_store_proto_rawDesc = "" +
 	"\vMatchSearch\x12,\n" +
 	"\x05query\x18\x01 \x01(\v2\x16.custody.v1.MatchQueryR\x05query\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\fR\x03ids\x124\n" +
-	"\x16includes_all_spellings\x18\x03 \x01(\bR\x14includesAllSpellings\"Q\n" +
+	"\x16includes_all_spellings\x18\x03 \x01(\bR\x14includesAllSpellings\"p\n" +
 	"\vHeaderRange\x12!\n" +
 	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x1f\n" +
 	"\vlast_height\x18\x02 \x01(\x04R\n" +
-	"lastHeight\"G\n" +
+	"lastHeight\x12\x1d\n" +
+	"\n" +
+	"byte_limit\x18\x03 \x01(\rR\tbyteLimit\"G\n" +
 	"\rEnvelopeRange\x12\x18\n" +
 	"\aheights\x18\x01 \x03(\x04R\aheights\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\rR\tpositions\"?\n" +

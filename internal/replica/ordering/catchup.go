@@ -11,12 +11,8 @@ import (
 	"github.com/purlane/custody/internal/replica/transfer"
 )
 
-const (
-	// maxOpenRanges bounds the ranges that are fetched or prepared at once.
-	maxOpenRanges = transfer.MaxRangeWindow
-	// A response with minBacklogHeaders is probably not the last of a catch-up.
-	minBacklogHeaders = 256
-)
+// maxOpenRanges bounds the ranges that are fetched or prepared at once.
+const maxOpenRanges = transfer.MaxRangeWindow
 
 // dispatchCatchUp starts the fetches of headers and ranges that are due.
 func (h *Host) dispatchCatchUp(needsSync bool) {
@@ -49,14 +45,15 @@ func (h *Host) fetchHeaders(ctx context.Context) {
 				blocks = nil
 				_ = wait.SleepFor(ctx, health.MinRetryDelay)
 			}
-			h.postEvent(func(now time.Time) { h.loop.addHeaders(now, blocks) })
+			hasBacklog := reader.HasBacklog()
+			h.postEvent(func(now time.Time) { h.loop.addHeaders(now, blocks, hasBacklog) })
 		}
 	}
 }
 
 // addHeaders takes consecutive proven blocks, of which the chain may have some.
-func (l *loopState) addHeaders(now time.Time, blocks []protocol.FinalizedBlock) {
-	l.isFetchingHeaders, l.hasHeaderBacklog = false, len(blocks) >= minBacklogHeaders
+func (l *loopState) addHeaders(now time.Time, blocks []protocol.FinalizedBlock, hasBacklog bool) {
+	l.isFetchingHeaders, l.hasHeaderBacklog = false, hasBacklog
 	if len(blocks) == 0 {
 		return
 	}
@@ -88,10 +85,8 @@ func (h *Host) fetchRange(ctx context.Context, locations []protocol.EnvelopeLoca
 		}
 		envelopes = append(envelopes, prefix...)
 	}
-	fetched := make([]*state.Prepared, len(envelopes))
-	for i, envelope := range envelopes {
-		fetched[i] = h.config.Machine.Prepare(envelope)
-	}
+	var fetched []*state.Prepared
+	h.config.Transfer.RunRangeWork(func() { fetched = h.config.Machine.PrepareAll(envelopes) })
 	inspected := inspectAll(fetched, h.resolver)
 	h.postEvent(func(time.Time) {
 		for _, next := range inspected {

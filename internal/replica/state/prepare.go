@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/crypto/dkg"
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/governance/keytable"
@@ -83,32 +84,54 @@ func (m *Machine) Prepare(envelope *protocol.Envelope) *Prepared {
 
 // PrepareWith is Prepare with another way to start the lookup of the request IDs.
 func (m *Machine) PrepareWith(envelope *protocol.Envelope, prober Prober) *Prepared {
-	prepared := &Prepared{Envelope: envelope, prober: prober}
-	switch {
-	case envelope.Kind.HasSubmitter():
-		if submitter := m.getSubmitter(envelope.SubmitterID); submitter != nil {
+	return m.prepareEnvelopes([]*protocol.Envelope{envelope}, prober)[0]
+}
+
+// PrepareAll is Prepare for each of envelopes. It checks each submitter's signature by itself, but
+// in the lanes of one vector computation, which takes about as long as a single check.
+func (m *Machine) PrepareAll(envelopes []*protocol.Envelope) []*Prepared {
+	return m.prepareEnvelopes(envelopes, m.log)
+}
+
+func (m *Machine) prepareEnvelopes(envelopes []*protocol.Envelope, prober Prober) []*Prepared {
+	results := make([]*Prepared, len(envelopes))
+	// signedMessages has an element for each of checked.
+	var checked []*Prepared
+	var signedMessages []curve.SignedMessage
+	for position, envelope := range envelopes {
+		prepared := &Prepared{Envelope: envelope, prober: prober}
+		results[position] = prepared
+		if !envelope.Kind.HasSubmitter() {
+			m.parseBody(prepared)
+		} else if submitter := m.getSubmitter(envelope.SubmitterID); submitter != nil {
 			prepared.checkedKey = submitter.PublicKey
-			if prepared.isSigned = envelope.VerifySignature(m.clusterID, submitter.PublicKey); prepared.isSigned {
-				m.getBatch(prepared)
-			}
+			checked, signedMessages = append(checked, prepared), append(signedMessages, envelope.BuildSignedMessage(m.clusterID, submitter.PublicKey))
 		}
-	case envelope.Kind == protocol.KindGovernance:
-		current, pending := m.GetMemberships()
-		prepared.latestMembership = cmp.Or(pending, current)
+	}
+	for i, isSigned := range curve.VerifySignatures(signedMessages) {
+		if checked[i].isSigned = isSigned; isSigned {
+			m.getBatch(checked[i])
+		}
+	}
+	return results
+}
+
+// parseBody authenticates a governance or ceremony envelope.
+func (m *Machine) parseBody(prepared *Prepared) {
+	current, pending := m.GetMemberships()
+	prepared.latestMembership = cmp.Or(pending, current)
+	if prepared.Envelope.Kind == protocol.KindGovernance {
 		isDecided := func(proposal *governance.ApprovedProposal) bool { return m.findDecision(proposal) != nil }
-		prepared.proposal, prepared.bodyErr = governance.ParseBody(current, envelope.Body, isDecided)
+		prepared.proposal, prepared.bodyErr = governance.ParseBody(current, prepared.Envelope.Body, isDecided)
 		if prepared.bodyErr == nil && !isDecided(prepared.proposal) {
 			prepared.EffectKey = getEffectKey(prepared.proposal)
 		}
-	default:
-		current, pending := m.GetMemberships()
-		prepared.latestMembership = cmp.Or(pending, current)
-		prepared.ceremonyMessage, prepared.bodyErr = dkg.ParseMessage(prepared.latestMembership, envelope.Body)
-		if message := prepared.ceremonyMessage; prepared.bodyErr == nil {
-			prepared.EffectKey = fmt.Sprint(message.CeremonyID, message.Type, message.Sender, message.Subject, message.Round)
-		}
+		return
 	}
-	return prepared
+	prepared.ceremonyMessage, prepared.bodyErr = dkg.ParseMessage(prepared.latestMembership, prepared.Envelope.Body)
+	if message := prepared.ceremonyMessage; prepared.bodyErr == nil {
+		prepared.EffectKey = fmt.Sprint(message.CeremonyID, message.Type, message.Sender, message.Subject, message.Round)
+	}
 }
 
 // getEffectKey gives all self-revocations of one key the same result, because its holder

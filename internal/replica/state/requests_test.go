@@ -172,6 +172,31 @@ func TestOnlySubmitterSignatureLogsRequest(t *testing.T) {
 	}
 }
 
+func TestPrepareAllChecksEachSignature(t *testing.T) {
+	n := newReadyNode(t)
+	var envelopes []*protocol.Envelope
+	const envelopeCount = 40
+	for i := range envelopeCount {
+		submitterID, key := "backend", backendKey
+		switch i % 5 {
+		case 1:
+			key = identities.Secrets(1).ReplicaKey
+		case 3:
+			submitterID = "nobody"
+		}
+		envelopes = append(envelopes, assert.RequireValue(protocol.ParseEnvelope(n.signRequests(submitterID, key, request{fmt.Sprint(i), "a", "m"}))))
+	}
+	nextIndex := n.store.GetSize()
+	for i, outcome := range n.applyPrepared(n.PrepareAll(envelopes)...) {
+		if i%5 == 1 || i%5 == 3 {
+			checkOutcome(t, outcome, nextIndex, "forbidden")
+			continue
+		}
+		checkOutcome(t, outcome, nextIndex, "0")
+		nextIndex++
+	}
+}
+
 func TestRotationAndRevocationOverrideEarlierPreparation(t *testing.T) {
 	n := newReadyNode(t)
 	newKey := protocoltest.DeriveKey("new")

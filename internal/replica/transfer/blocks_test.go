@@ -267,3 +267,27 @@ func TestNewConnectionMeasuresTheRoundTrip(t *testing.T) {
 		}
 	}
 }
+
+func TestHeaderResponsesStartSmallAndGrow(t *testing.T) {
+	const envelopeCount = 20
+	chain := new(testChain).appendBlocks(identities.Genesis, "genuine", 300, envelopeCount, 1)
+	client := startClient(t, identities.Genesis, func(_ protocol.PartyID, conn *transport.Conn) { serveStore(conn, chain) })
+	reader, blockSize := client.NewHeaderReader(identities.Genesis), len(chain.blocks[0].Block.Marshal())
+	height := uint64(1)
+	for _, byteLimit := range []int{firstHeaderBytes, 2 * firstHeaderBytes, 4 * firstHeaderBytes} {
+		blocks, err := reader.FetchHeaders(t.Context(), height)
+		assert.RequireNoError(t, err)
+		if expected := (byteLimit + blockSize - 1) / blockSize; len(blocks) != expected || !reader.HasBacklog() {
+			t.Errorf("the response has %d blocks, and HasBacklog is %t; expected %d and true", len(blocks), reader.HasBacklog(), expected)
+		}
+		// A pause of the test's process must not start another catch-up.
+		height, reader.receivedAt = height+uint64(len(blocks)), time.Now().Add(time.Hour)
+	}
+	reader.receivedAt = time.Now().Add(-catchUpGap)
+	if blocks := assert.RequireValue(reader.FetchHeaders(t.Context(), height)); len(blocks)*blockSize >= 2*firstHeaderBytes {
+		t.Errorf("the next catch-up starts with %d blocks of %d bytes, expected about %d bytes", len(blocks), blockSize, firstHeaderBytes)
+	}
+	if blocks := assert.RequireValue(reader.FetchHeaders(t.Context(), 299)); len(blocks) != 2 || reader.HasBacklog() {
+		t.Errorf("the last response has %d blocks, and HasBacklog is %t; expected 2 and false", len(blocks), reader.HasBacklog())
+	}
+}

@@ -17,7 +17,7 @@ const (
 	maxRate = 1 << 30
 	// Above minRateEntryRate entries a second the lowest rate grows in proportion, as the required link does.
 	// A returning party has then missed that much more, and a busy host's delays look like congestion.
-	minRateEntryRate = 16_000
+	minRateEntryRate = 12_000
 	// budgetBurst is the part of its share that a requester may use in advance.
 	budgetBurst = 100 * time.Millisecond
 	// An answer costs at least the time in which minRate sends minCost bytes, and one byte for

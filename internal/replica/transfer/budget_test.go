@@ -151,7 +151,7 @@ func TestFaultyRequesterIsLimitedOnceTheHonestPartyFetches(t *testing.T) {
 func TestLowestRateFollowsTheEntryRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget := &Budget{rate: minRate}
-		for _, c := range []struct{ entryRate, expected float64 }{{12_000, minRate}, {100_000, 6.25 * minRate}, {0, minRate}} {
+		for _, c := range []struct{ entryRate, expected float64 }{{12_000, minRate}, {96_000, 8 * minRate}, {0, minRate}} {
 			budget.SetLoad(Load{IsCongested: true, EntryRate: c.entryRate})
 			if actual := floodBudget(t, budget, 20*time.Second, 64<<10)[0]; actual < 0.95*c.expected || actual > 1.05*c.expected {
 				t.Errorf("the requester got %.0f bytes a second at %.0f entries a second, expected %.0f", actual, c.entryRate, c.expected)

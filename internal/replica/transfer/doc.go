@@ -4,14 +4,16 @@
 // trusted.
 //
 // With two parties down the service needs all five others, so a party that returns must catch up
-// within seconds. The connections therefore stay open, and a catch-up starts without handshakes.
+// within seconds. The connections therefore stay open, also through a pause of the requester, and a
+// catch-up starts without handshakes.
 //
 // # Catching up
 //
-//  1. The replica asks three peers at once for the next headersPerResponse blocks without their
-//     envelopes, and takes the first response that it can prove. A finalization proves its block
-//     and all ancestors, and the replica verifies one in every certificateInterval blocks. In an
-//     ended epoch it instead follows the parent digests down from the switch block.
+//  1. The replica asks three peers at once for the next blocks without their envelopes, and takes
+//     the first response that it can prove. The responses double from firstHeaderBytes on. A
+//     finalization proves its block and all ancestors, and the replica verifies one in every
+//     certificateInterval blocks. In an ended epoch it instead follows the parent digests down from
+//     the switch block.
 //  2. The mempool cuts the missing envelopes into ranges, so that several peers share a large
 //     block. A peer answers with the frames that it has stored. The replica checks each frame's
 //     decoded size against the header before it decodes the frame, and then its digest.
@@ -21,7 +23,7 @@
 //     again.
 //
 // The window of open ranges is minRangeWindow, plus the ranges that arrive in two round trips and
-// health.SchedulingMargin at the recent rate. So it grows until the link or the replica's own
+// hostDelayMargin at the recent rate. So it grows until the link or the replica's own
 // processing delays the responses, and a slow link gets a short queue. Envelopes are never
 // compressed together, because the size would tell one submitter about another's messages.
 //

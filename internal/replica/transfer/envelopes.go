@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"fmt"
+	"runtime"
 
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
@@ -19,7 +20,9 @@ func (s *Service) FetchEnvelopes(ctx context.Context, locations []protocol.Envel
 	}
 	request := &wire.StoreRequest{Body: &wire.StoreRequest_Envelopes{Envelopes: requested}}
 	err = s.fetchVerified(ctx, request, 1, decodedBytes, func(response *wire.StoreResponse) (completeness, error) {
-		parsed, err := parseEnvelopes(response.Frames, locations)
+		var parsed []*protocol.Envelope
+		var err error
+		s.RunRangeWork(func() { parsed, err = parseEnvelopes(response.Frames, locations) })
 		if err != nil || len(parsed) == 0 {
 			return absent, err
 		}
@@ -31,6 +34,20 @@ func (s *Service) FetchEnvelopes(ctx context.Context, locations []protocol.Envel
 	})
 	s.recordEnvelopes(envelopes)
 	return envelopes, err
+}
+
+// RunRangeWork calls work, which decodes or prepares a range, on one of the cores that the chain leaves free.
+// The scheduler has no priorities, so a serial stage would otherwise queue behind a whole window of ranges after each wait.
+func (s *Service) RunRangeWork(work func()) {
+	s.rangePermits <- struct{}{}
+	defer func() { <-s.rangePermits }()
+	work()
+}
+
+func countRangePermits() int {
+	// One core sequences, one hashes, and one runs the event loop and the connections.
+	const reservedCoreCount, minPermitCount = 3, 2
+	return max(runtime.GOMAXPROCS(0)-reservedCoreCount, minPermitCount)
 }
 
 func parseEnvelopes(frames [][]byte, locations []protocol.EnvelopeLocation) ([]*protocol.Envelope, error) {

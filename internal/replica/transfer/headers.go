@@ -1,8 +1,10 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
@@ -10,12 +12,17 @@ import (
 )
 
 const (
-	// A response has headersPerResponse headers, unless it reaches minResponseBytes
+	// A response has headersPerResponse headers, unless it reaches its byte limit
 	// or the end of the store first, or must continue to a certificate.
 	headersPerResponse = 1024
 	// certificateInterval is the least distance between the certificates that are
 	// sent, verified and kept, besides the last. The hash chain proves the other blocks.
 	certificateInterval = 64
+	// The first response of a catch-up has firstHeaderBytes, which TCP's initial window sends in one round trip.
+	// Each further one has twice as many, so the headers stay ahead of the ranges without delaying them.
+	firstHeaderBytes = 12 << 10
+	// A request that follows the last response after catchUpGap is the first of a catch-up.
+	catchUpGap = time.Second
 )
 
 // HeaderReader fetches finalized blocks without their envelopes, and proves them.
@@ -30,6 +37,11 @@ type HeaderReader struct {
 	// anchors are proven blocks of an ended epoch in descending order, about one
 	// for each response, so that a long epoch need not be held in memory.
 	anchors []anchor
+	// byteLimit is that of the next request if it follows receivedAt within catchUpGap.
+	byteLimit  uint32
+	receivedAt time.Time
+	// wasFull is true if the last response reached its limit.
+	wasFull bool
 }
 
 type anchor struct {
@@ -46,9 +58,7 @@ func (s *Service) NewHeaderReader(membership *protocol.Membership) *HeaderReader
 // decrease between calls. If they are of the current epoch, the last has a certificate.
 func (r *HeaderReader) FetchHeaders(ctx context.Context, firstHeight uint64) ([]protocol.FinalizedBlock, error) {
 	if firstHeight > r.membership.Switch.Height {
-		return r.fetchRange(ctx, &wire.HeaderRange{FirstHeight: firstHeight}, func(blocks []protocol.FinalizedBlock) error {
-			return verifyCertificates(r.membership, blocks, firstHeight)
-		})
+		return r.fetchCertified(ctx, firstHeight)
 	}
 	for {
 		last := r.findAnchor(firstHeight)
@@ -60,6 +70,24 @@ func (r *HeaderReader) FetchHeaders(ctx context.Context, firstHeight uint64) ([]
 		}
 		r.anchors = append(r.anchors, anchor{blocks[0].Block.Height - 1, blocks[0].Block.Parent})
 	}
+}
+
+// HasBacklog reports whether the last response ended at its limit, so that the peers probably have further blocks.
+func (r *HeaderReader) HasBacklog() bool { return r.wasFull }
+
+func (r *HeaderReader) fetchCertified(ctx context.Context, firstHeight uint64) ([]protocol.FinalizedBlock, error) {
+	if time.Since(r.receivedAt) >= catchUpGap {
+		r.byteLimit = firstHeaderBytes
+	}
+	blocks, err := r.fetchRange(ctx, &wire.HeaderRange{FirstHeight: firstHeight, ByteLimit: r.byteLimit}, func(blocks []protocol.FinalizedBlock) error {
+		return verifyCertificates(r.membership, blocks, firstHeight)
+	})
+	r.byteLimit, r.receivedAt = min(2*r.byteLimit, minResponseBytes), time.Now()
+	return blocks, err
+}
+
+func getHeaderByteLimit(requested *wire.HeaderRange) int {
+	return int(min(cmp.Or(requested.GetByteLimit(), minResponseBytes), minResponseBytes))
 }
 
 // findAnchor returns the lowest proven block at or above height.
@@ -80,6 +108,7 @@ func (r *HeaderReader) findAnchor(height uint64) anchor {
 // small and every other request of a catch-up waits for them.
 func (r *HeaderReader) fetchRange(ctx context.Context, requested *wire.HeaderRange, prove func([]protocol.FinalizedBlock) error) (proven []protocol.FinalizedBlock, err error) {
 	request := &wire.StoreRequest{Body: &wire.StoreRequest_Headers{Headers: requested}}
+	r.wasFull = false
 	err = r.service.fetchVerified(ctx, request, protocol.WeakQuorum, maxResponseBytes, func(response *wire.StoreResponse) (completeness, error) {
 		blocks, byteCount, err := parseHeaders(response.Headers)
 		if err != nil || len(blocks) == 0 {
@@ -88,10 +117,10 @@ func (r *HeaderReader) fetchRange(ctx context.Context, requested *wire.HeaderRan
 		if err := prove(blocks); err != nil {
 			return absent, err
 		}
-		proven = blocks
+		proven, r.wasFull = blocks, len(blocks) >= headersPerResponse || byteCount >= getHeaderByteLimit(requested)
 		// A peer that hands out few blocks at a time must lose its rank. The honest one
 		// whose store ends here regains it with its next responses.
-		if len(blocks) < headersPerResponse && byteCount < minResponseBytes {
+		if !r.wasFull {
 			return partial, nil
 		}
 		return complete, nil

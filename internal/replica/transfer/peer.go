@@ -14,7 +14,7 @@ import (
 const (
 	// maxOpenRequests bounds the requests that one peer has not answered. It is reached
 	// only by a peer whose requests other peers have answered meanwhile.
-	maxOpenRequests = 64
+	maxOpenRequests = MaxRangeWindow / 2
 	// defaultLatency is assumed of a peer that has not answered recently.
 	defaultLatency = 100 * time.Millisecond
 	// latencyHalfLife is the time in which an estimate moves halfway back to

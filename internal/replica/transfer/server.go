@@ -100,7 +100,7 @@ func (s *session) buildResponse(request *wire.StoreRequest, byteLimit int) *wire
 	switch body := request.Body.(type) {
 	case *wire.StoreRequest_Headers:
 		if body.Headers.GetLastHeight() == 0 {
-			response.Headers = s.readCertifiedHeaders(body.Headers.GetFirstHeight())
+			response.Headers = s.readCertifiedHeaders(body.Headers.GetFirstHeight(), getHeaderByteLimit(body.Headers))
 		} else {
 			response.Headers = s.readAncestors(body.Headers.GetFirstHeight(), body.Headers.GetLastHeight())
 		}
@@ -151,7 +151,7 @@ func (s *session) readHeader(height uint64) (header *wire.Header, certificate []
 }
 
 // readCertifiedHeaders returns the blocks from firstHeight up to one with a certificate.
-func (s *session) readCertifiedHeaders(firstHeight uint64) []*wire.Header {
+func (s *session) readCertifiedHeaders(firstHeight uint64, byteLimit int) []*wire.Header {
 	var headers []*wire.Header
 	var lastCertificate []byte
 	// certifiedCount is the number of headers that lastCertificate proves.
@@ -170,7 +170,7 @@ func (s *session) readCertifiedHeaders(firstHeight uint64) []*wire.Header {
 		if len(headers) >= attachedCount+certificateInterval {
 			header.Certificate, attachedCount = certificate, len(headers)
 		}
-		if len(headers) >= headersPerResponse || byteCount >= minResponseBytes {
+		if len(headers) >= headersPerResponse || byteCount >= byteLimit {
 			break
 		}
 	}

@@ -35,6 +35,8 @@ type Service struct {
 	membership atomic.Pointer[protocol.Membership]
 	// requesters maps each authenticated key to the *requester that serves it.
 	requesters sync.Map
+	// rangePermits has an element for each running call of RunRangeWork.
+	rangePermits chan struct{}
 	// blockedCount is the number of open calls of ReportBlocked.
 	blockedCount atomic.Int64
 
@@ -55,7 +57,7 @@ type metrics struct {
 // New returns a service without connections. Its requests wait for Connect.
 func New(logger *slog.Logger, registerer prometheus.Registerer) *Service {
 	factory := promauto.With(registerer)
-	return &Service{Budget: &Budget{rate: minRate}, pacer: pacer{rate: minRate, blockTurn: make(chan struct{}, 1)}, logger: logger, connected: make(chan struct{}), metrics: metrics{
+	return &Service{Budget: &Budget{rate: minRate}, rangePermits: make(chan struct{}, countRangePermits()), pacer: pacer{rate: minRate, blockTurn: make(chan struct{}, 1)}, logger: logger, connected: make(chan struct{}), metrics: metrics{
 		receivedBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "custody_storage_fetched_bytes_total", Help: "Bytes of finalized blocks, snapshots and stored records received from peers.",
 		}),

@@ -5,16 +5,19 @@ import (
 	"slices"
 	"time"
 
-	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/protocol"
 )
 
 // The bounds of GetRangeWindow. With minRangeWindow, two ranges are with honest peers
-// while two faulty ones each hold one. MaxRangeWindow ranges of payouts fill 1 Gbit/s for 70 ms.
+// while two faulty ones each hold one. MaxRangeWindow ranges of payouts fill 1 Gbit/s for 140 ms.
 const (
 	minRangeWindow = 2 * protocol.MaxFaulty
-	MaxRangeWindow = 128
+	MaxRangeWindow = 256
 )
+
+// hostDelayMargin is the part of a range's latency that busy hosts may add without shrinking the window.
+// A smaller window does not shorten such delays, so the rate would fall with it while the link is idle.
+const hostDelayMargin = 100 * time.Millisecond
 
 // rangeCounter is the number of fetched ranges, in which each range's weight decays
 // exponentially. By Little's law, that many ranges are open if each takes the time constant.
@@ -43,7 +46,7 @@ func (s *Service) GetRangeWindow() int {
 // getTargetLatency leaves room for the retransmissions of a lossy path, each of which delays
 // all later responses of its peer by a round trip.
 func (s *Service) getTargetLatency() time.Duration {
-	return s.getPathRoundTrip()*2 + health.SchedulingMargin
+	return s.getPathRoundTrip()*2 + hostDelayMargin
 }
 
 // getPathRoundTrip returns the third-lowest of the peers' least round trips, which two faulty peers

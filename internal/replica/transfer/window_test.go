@@ -44,7 +44,7 @@ func TestWindowFillsTheLinkWithABoundedQueue(t *testing.T) {
 			// Two faulty peers report a distance that would allow a long queue.
 			service.peers[1].leastRoundTrip, service.peers[2].leastRoundTrip = maxSample, maxSample
 			utilization, queueDelay := simulateLink(service, link.roundTrip, link.transferTime, link.duration)
-			maxQueueDelay := link.roundTrip + 20*time.Millisecond + minRangeWindow*link.transferTime
+			maxQueueDelay := link.roundTrip + hostDelayMargin + minRangeWindow*link.transferTime
 			if utilization < 0.95 || queueDelay > maxQueueDelay {
 				t.Errorf("%s: the utilization is %.2f with a queue of %s, expected at least 0.95 with at most %s", name, utilization, queueDelay, maxQueueDelay)
 			}
@@ -54,4 +54,16 @@ func TestWindowFillsTheLinkWithABoundedQueue(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Busy hosts delay each range, whatever the window.
+func TestWindowKeepsTheRateOnBusyHosts(t *testing.T) {
+	const roundTrip, hostDelay, transferTime = 30 * time.Millisecond, 80 * time.Millisecond, 560 * time.Microsecond
+	synctest.Test(t, func(t *testing.T) {
+		service := New(discardLogger, nil)
+		receiveResponses(service, roundTrip)
+		if utilization, _ := simulateLink(service, roundTrip+hostDelay, transferTime, 4*time.Second); utilization < 0.95 {
+			t.Errorf("the utilization of 1 Gbit/s is %.2f, expected at least 0.95", utilization)
+		}
+	})
 }

@@ -15,7 +15,7 @@ const (
 	// rangeBytes is the size at which a range ends, also in the middle of a block.
 	rangeBytes = 256 << 10
 	// lookaheadBytes is the prefix of the unapplied blocks whose envelopes are fetched.
-	lookaheadBytes = 32 << 20
+	lookaheadBytes = 64 << 20
 )
 
 // queuePosition is that of an envelope in a queued block.
