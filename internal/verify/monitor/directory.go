@@ -49,7 +49,7 @@ func (d *stateDirectory) runWrite(name string, write func(path string) error) er
 }
 
 // writeJSON replaces the named file with document, atomically and durably.
-func writeJSON[Document savedState | savedKeys | savedOutcomes | savedSegment | Evidence](directory *stateDirectory, name string, document *Document) error {
+func writeJSON[Document savedState | savedKeys | savedOutcomes | savedRecentReceipts | savedSegment | Evidence](directory *stateDirectory, name string, document *Document) error {
 	data, err := json.MarshalIndent(document, "", "  ")
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", name, err)

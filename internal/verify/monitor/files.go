@@ -138,6 +138,7 @@ func (f *keyFollower) reloadFiles(ctx context.Context) {
 		f.compareAddedRows()
 		f.filesErr = errors.Join(f.filesErr, f.compareSegments(ctx))
 	}
+	f.filesErr = errors.Join(f.filesErr, f.saveRecentReceipts())
 }
 
 // progressReader sets hasReadData below the parsers, which buffer many lines before they yield one.
@@ -152,7 +153,7 @@ func (r progressReader) Read(buffer []byte) (int, error) {
 }
 
 // mergeRecords returns what is known after a read. Unless it is complete, records only add to previous.
-func mergeRecords[Value bool | messageHash](previous, records map[string]Value, isComplete bool) map[string]Value {
+func mergeRecords[Value bool | messageHash | recentReceipt](previous, records map[string]Value, isComplete bool) map[string]Value {
 	if isComplete || previous == nil {
 		return records
 	}
@@ -193,13 +194,14 @@ func (f *keyFollower) readReceipts(ctx context.Context) error {
 		return err
 	}
 	outcomes, fragmentSize := map[string]messageHash{}, len(tail)-1-bytes.LastIndexByte(tail, '\n')
+	recent := map[string]recentReceipt{}
 	var firstFailure, lastLineFailure error
 	err = receiptfile.VerifyLines(ctx, f.files.verifier, progressReader{input, &f.hasReadData}, func(line *receiptfile.Line) error {
 		firstFailure, lastLineFailure = cmp.Or(firstFailure, lastLineFailure), nil
 		if line.Err != nil {
 			lastLineFailure = fmt.Errorf("line %d from byte offset %d: %w", line.Number, offset, line.Err)
 		} else {
-			f.recordOutcome(line, outcomes)
+			f.recordOutcome(line, outcomes, recent)
 		}
 		return nil
 	})
@@ -213,6 +215,7 @@ func (f *keyFollower) readReceipts(ctx context.Context) error {
 	}
 	f.files.outcomes = mergeRecords(f.files.outcomes, outcomes, offset == 0 && err == nil)
 	f.recordNewReceipts(outcomes)
+	f.recent.addReceipts(recent)
 	f.mutex.Unlock()
 	if err == nil {
 		offset = info.Size() - int64(fragmentSize)
@@ -222,7 +225,7 @@ func (f *keyFollower) readReceipts(ctx context.Context) error {
 	return cmp.Or(err, tailErr)
 }
 
-func (f *keyFollower) recordOutcome(line *receiptfile.Line, outcomes map[string]messageHash) {
+func (f *keyFollower) recordOutcome(line *receiptfile.Line, outcomes map[string]messageHash, recent map[string]recentReceipt) {
 	if line.Cancellation != nil {
 		outcomes[line.Cancellation.RequestID] = messageHash{}
 	} else if key := f.findOwner(line.Receipt.KeyID); key != nil {
@@ -235,6 +238,9 @@ func (f *keyFollower) recordOutcome(line *receiptfile.Line, outcomes map[string]
 		}
 		outcomes[requestID] = hash
 		key.addReceipt(line.Receipt.Proof.Index, requestID)
+		if read := (recentReceipt{line.Receipt.KeyID, line.Receipt.Proof.Index, hash}); f.isNeededAfterCrash(key, requestID, read) {
+			recent[requestID] = read
+		}
 	}
 }
 

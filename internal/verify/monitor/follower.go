@@ -104,6 +104,7 @@ type keyFollower struct {
 	// hasNewRows is true if the payout file has been read since its rows were last compared with segments.
 	hasNewRows bool
 	segments   segmentStore
+	recent     recentReceipts
 	// omitters reported a head below the agreed one since the last report.
 	omitters                      receipt.WitnessSet
 	filesErr, changesErr, emitErr error

@@ -69,6 +69,8 @@ type keyState struct {
 	// earlierReceipts holds the request IDs for that comparison.
 	earlierReceipts map[string]bool
 	walkTask        task
+	// savedSize is the CompleteSize of the saved keys.json.
+	savedSize uint64
 	// minKeyCount is the number of keys that this run has seen a namespace to have.
 	minKeyCount int
 	// err is the error of the last walk.

@@ -125,7 +125,7 @@ func (f *keyFollower) saveKeys(directory *stateDirectory) {
 	err := errors.Join(f.saveOutcomes(directory), writeJSON(directory, keysFileName, &f.state))
 	if err == nil {
 		f.requiredHashes = f.files.retainedOutcomes
-		err = f.removeUnusedSegments()
+		err = errors.Join(f.removeUnusedSegments(), f.removeRecentReceipts())
 	}
 	f.saveErr = errors.Join(segmentErr, err)
 }

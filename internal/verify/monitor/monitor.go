@@ -92,7 +92,7 @@ func New(config Config) (*Monitor, error) {
 			m.follower, err = newKeyFollower(m.client, config.Keys, state)
 		}
 		if err == nil {
-			err = errors.Join(m.follower.loadOutcomes(m.directory), m.follower.loadSegments(m.directory))
+			err = errors.Join(m.follower.loadOutcomes(m.directory), m.follower.loadSegments(m.directory), m.follower.loadRecentReceipts())
 		}
 		if err != nil {
 			return nil, errors.Join(err, m.Close())

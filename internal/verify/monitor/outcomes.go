@@ -11,7 +11,7 @@ import (
 )
 
 // A payout's row can appear after its receipt has left the receipts file. So the monitor retains the
-// message hash of each receipt whose payout is pending, unknown or uncompared. An ID has one message, so
+// message hash of each receipt whose payout is unread, pending, unknown or uncompared. An ID has one message, so
 // no retained hash becomes false. Their file is written before keys.json, with the hashes for both the old and
 // the new content of that. It is a separate file because the fourth version refuses a keys.json with a field that it lacks.
 
@@ -59,16 +59,33 @@ func (f *keyFollower) retainOutcomes() {
 	if len(f.config.ExpectedFiles) == 0 && len(f.files.retainedOutcomes) == 0 {
 		return
 	}
-	requestIDs, retained := f.listTrackedIDs(), map[string]messageHash{}
-	for _, entry := range f.state.Uncompared {
-		requestIDs[entry.RequestID] = true
-	}
-	for requestID := range requestIDs {
+	retained := map[string]messageHash{}
+	for requestID := range f.listRetainedIDs() {
 		if hash := f.files.getSignedHash(requestID); hash != (messageHash{}) {
 			retained[requestID] = hash
 		}
 	}
+	if len(f.state.Segments) > 0 && len(f.segments.newReceipts) > 0 {
+		// A payout in a segment may still need one of these.
+		for requestID, read := range f.recent.receipts {
+			retained[requestID] = read.Hash
+		}
+	}
 	f.files.retainedOutcomes = retained
+}
+
+// listRetainedIDs returns the request IDs of the payouts in keys.json, and of the receipts whose entries are unread. It requires the mutex.
+func (f *keyFollower) listRetainedIDs() map[string]bool {
+	requestIDs := f.listTrackedIDs()
+	for _, entry := range f.state.Uncompared {
+		requestIDs[entry.RequestID] = true
+	}
+	for _, key := range f.state.Keys {
+		for _, requestID := range key.UnreadReceipts {
+			requestIDs[requestID] = true
+		}
+	}
+	return requestIDs
 }
 
 // mergeHashes returns a new map, which prefers the hashes of added unless they are not comparable.

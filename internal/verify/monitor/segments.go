@@ -188,8 +188,16 @@ func (f *keyFollower) compareSegments(ctx context.Context) error {
 func (f *keyFollower) restoreSegment(segment *savedSegment) {
 	f.state.Segments = slices.DeleteFunc(f.state.Segments, func(number uint64) bool { return number == segment.Number })
 	delete(f.segments.fingerprints, segment.Number)
+	// The saved keys.json still lists the segment, which lacks these hashes.
+	late, hashes := map[string]recentReceipt{}, mergeHashes(nil, segment.MessageHashes)
+	for _, payout := range segment.Payouts {
+		if hash := f.files.getSignedHash(payout.RequestID); hash.isComparable() && !hashes[payout.RequestID].isComparable() {
+			late[payout.RequestID], hashes[payout.RequestID] = recentReceipt{payout.KeyID, payout.Index, hash}, hash
+		}
+	}
+	f.recent.addReceipts(late)
 	f.retainOutcomes()
-	f.files.retainedOutcomes = mergeHashes(f.files.retainedOutcomes, segment.MessageHashes)
+	f.files.retainedOutcomes = mergeHashes(f.files.retainedOutcomes, hashes)
 	// A stricter rule has the chain read again, which may have found these payouts already.
 	tracked := f.listTrackedIDs()
 	f.state.Uncompared = append(f.state.Uncompared, slices.DeleteFunc(segment.Payouts, func(payout *KeyEntry) bool { return tracked[payout.RequestID] })...)
