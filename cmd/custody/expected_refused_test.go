@@ -3,17 +3,22 @@ package main
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/payoutfile"
+	"github.com/purlane/custody/internal/verify/logclient/logtest"
+	"github.com/purlane/custody/internal/verify/monitor"
 	"github.com/purlane/custody/internal/verify/reconcile"
+	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
-	"github.com/purlane/custody/test/suite"
 )
 
 func TestRefusedRowYieldsToItsCorrection(t *testing.T) {
@@ -59,9 +64,9 @@ func TestRefusedRowYieldsToItsCorrection(t *testing.T) {
 		}
 		for text, expectsRefusable := range map[string]bool{refused: test.hasMessage, refused + corrected: false} {
 			var visitCount int
-			err := newExpectedReader(payoutfile.ReadOptions{})(t.Context(), strings.NewReader(text), func(_ string, _ [sha256.Size]byte, isRefusable bool) {
-				if visitCount++; isRefusable != expectsRefusable {
-					t.Errorf("%s: isRefusable is %t for %q", name, isRefusable, text)
+			err := newExpectedReader(payoutfile.ReadOptions{}, nil)(t.Context(), strings.NewReader(text), func(_ string, _ [sha256.Size]byte, details monitor.RowDetails) {
+				if visitCount++; details.IsRefusable != expectsRefusable {
+					t.Errorf("%s: isRefusable is %t for %q", name, details.IsRefusable, text)
 				}
 			})
 			if err != nil || visitCount != 1 {
@@ -80,27 +85,58 @@ func TestRefusedRowYieldsToItsCorrection(t *testing.T) {
 }
 
 func TestRowRefusedForItsDateKeyOrReplacesYieldsToItsCorrection(t *testing.T) {
-	const corrected = `{"request_id":"order-1","key_id":"key-0","amount":"10.00","currency":"EUR","executing_bank":"BANKDEFF",` +
-		`"beneficiary":"Example Ltd","account":"DE89370400440532013000","pay_by":"2999-01-15"}` + "\n"
-	for name, refused := range map[string]string{
-		"past pay_by":     strings.Replace(corrected, "2999", "2020", 1),
-		"unknown key":     strings.Replace(corrected, "key-0", "no-such-key", 1),
-		"absent replaces": strings.Replace(corrected, "}", `,"replaces":"never-logged"}`, 1),
-	} {
-		t.Run(name, func(t *testing.T) {
-			readRows := func(text string) error {
-				return newExpectedReader(payoutfile.ReadOptions{})(t.Context(), strings.NewReader(text), func(string, [sha256.Size]byte, bool) {})
-			}
-			assert.RequireNoError(t, errors.Join(readRows(refused), readRows(corrected)))
-			suite.ExpectFailure(t, suite.KnownBug{Name: "refused-row-conflicts-with-correction"}, func() error {
-				err := readRows(refused + corrected)
-				if err != nil {
-					assert.CheckErrorText(t, err, "different content")
-				}
-				return err
-			})
-		})
+	const header, corrected = "request_id,key_id,amount,currency,beneficiary,reference,pay_by,replaces\n", "order,key-1,10.00,EUR,B,,,\n"
+	const otherRows = "first,key-1,10.00,EUR,B,,,\nlater,key-1,10.00,EUR,B,,,\n"
+	f := newReaderFixture(t)
+	f.log.AddEntries(f.ApproveProposal(governance.WithdrawKeys(logtest.SubmitterID, []string{"key-2"}))...)
+	f.log.AddRequest("key-0", "other-key")
+	loggedAt := time.UnixMilli(logtest.TimestampMS).Add(time.Hour)
+	message := `{"amount":"10.00","beneficiary":"B","currency":"EUR","key_id":"key-1","reference":"","request_id":"order","type":"custody/payout/v1"}`
+	setTime := func(entry *receipt.RequestEntry) { entry.TimestampMS = uint64(loggedAt.UnixMilli()) }
+	indexes := []uint64{f.addPayout("first"), f.log.AddMessage("key-1", "order", []byte(message), setTime)}
+	indexes = append(indexes, f.log.AddMessage("key-1", "later", []byte(strings.Replace(message, "order", "later", 1)), setTime))
+	receiptsFile := f.publishReceipts(indexes...)
+	checkFiles := func(reconcileCode, monitorCode int, texts ...string) {
+		t.Helper()
+		var options []string
+		for _, text := range texts {
+			options = append(options, "--expected", f.writeInput("rows.csv", header+otherRows+text))
+		}
+		f.checkExitCodes(reconcileCode, monitorCode, receiptsFile, options...)
 	}
+	formatRow := func(keyID string, payBy time.Time, replaces string) string {
+		return fmt.Sprintf("order,%s,10.00,EUR,B,,%s,%s\n", keyID, payBy.UTC().Format(time.DateOnly), replaces)
+	}
+	expired := formatRow("key-1", loggedAt.AddDate(0, 0, -1), "")
+	for _, refused := range []string{
+		expired, formatRow("no-such-key", loggedAt, ""), formatRow("key-2", loggedAt, ""),
+		formatRow("key-1", loggedAt, "never-logged"), formatRow("key-1", loggedAt, "later"), formatRow("key-1", loggedAt, "other-key"),
+	} {
+		t.Log("refused:", refused)
+		checkFiles(0, 0, refused+corrected)
+		checkFiles(0, 0, corrected, refused)
+	}
+	// Each of these could have been signed instead.
+	for _, valid := range []string{formatRow("key-1", loggedAt, ""), formatRow("key-0", loggedAt, ""), formatRow("key-1", loggedAt, "first")} {
+		t.Log("valid:", valid)
+		checkFiles(1, 1, expired+valid+corrected)
+		checkFiles(1, 1, corrected, valid)
+	}
+	t.Log("no row is the logged one")
+	checkFiles(2, 1, expired+formatRow("no-such-key", loggedAt, ""))
+	checkFiles(2, 1, expired, formatRow("no-such-key", loggedAt, ""))
+	checkFiles(2, 1, expired+strings.Replace(corrected, "10.00", "11.00", 1))
+	t.Log("the ID is not logged")
+	checkFiles(0, 0, corrected+strings.ReplaceAll(expired+corrected, "order", "unlogged"))
+
+	t.Log("a later withdrawal shows nothing about the time of the entry")
+	withdrawal := f.ApproveProposal(governance.WithdrawKeys(logtest.SubmitterID, []string{"key-0"}))
+	for _, entry := range withdrawal {
+		binary.BigEndian.PutUint64(entry[1:], uint64(loggedAt.UnixMilli()))
+	}
+	f.log.AddEntries(withdrawal...)
+	receiptsFile = f.publishReceipts(indexes...)
+	checkFiles(1, 1, formatRow("key-0", loggedAt, "")+corrected)
 }
 
 func isInvalidRowError(err error) bool { return errors.As(err, new(*reconcile.InvalidRowError)) }

@@ -78,8 +78,10 @@ func (c *monitorCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if len(c.Keys) > 0 {
+		refusals := newRefusalChecker(policy)
 		configuration.Keys = &monitor.KeyConfig{
-			IDs: c.Keys, ReceiptsFile: c.Receipts, ExpectedIDsFile: c.ExpectedIDs, ExpectedFiles: c.Expected, ReadExpected: newExpectedReader(readOptions),
+			IDs: c.Keys, ReceiptsFile: c.Receipts, ExpectedIDsFile: c.ExpectedIDs, ExpectedFiles: c.Expected, ReadExpected: newExpectedReader(readOptions, refusals),
+			IsRefusedByLog:   refusals.isRefused,
 			NormalizeMessage: payoutfile.NormalizeMessage, GracePeriod: c.Grace, MaxLag: c.MaxLag, EmitEntries: printer.PrintEntries, EmitChanges: printer.PrintChanges,
 		}
 	}

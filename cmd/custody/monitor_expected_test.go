@@ -10,13 +10,16 @@ import (
 	"testing"
 
 	"github.com/purlane/custody/internal/payoutfile"
+	"github.com/purlane/custody/internal/verify/monitor"
 	"github.com/purlane/custody/test/assert"
 )
 
 const expectedHeader = "request_id,key_id,amount,currency,beneficiary,reference\n"
 
 func listExpectedIDs(t *testing.T, text string) (requestIDs []string, err error) {
-	err = newExpectedReader(payoutfile.ReadOptions{})(t.Context(), strings.NewReader(text), func(requestID string, _ [sha256.Size]byte, _ bool) { requestIDs = append(requestIDs, requestID) })
+	err = newExpectedReader(payoutfile.ReadOptions{}, nil)(t.Context(), strings.NewReader(text), func(requestID string, _ [sha256.Size]byte, _ monitor.RowDetails) {
+		requestIDs = append(requestIDs, requestID)
+	})
 	return requestIDs, err
 }
 
@@ -69,7 +72,7 @@ func TestMonitorKeepsNoMessagesOfPayoutFile(t *testing.T) {
 		return int64(statistics.HeapAlloc)
 	}
 	before, visitCount := measureHeap(), 0
-	assert.RequireNoError(t, newExpectedReader(payoutfile.ReadOptions{})(t.Context(), strings.NewReader(text.String()), func(string, [sha256.Size]byte, bool) {
+	assert.RequireNoError(t, newExpectedReader(payoutfile.ReadOptions{}, nil)(t.Context(), strings.NewReader(text.String()), func(string, [sha256.Size]byte, monitor.RowDetails) {
 		if visitCount++; visitCount != 1 {
 			return
 		}

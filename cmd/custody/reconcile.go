@@ -58,15 +58,18 @@ func (c *reconcileCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	policy, err := loadLatestPolicy(ctx, c.Policy)
+	if err != nil {
+		return err
+	}
+	refusals := newRefusalChecker(policy)
+	defer refusals.closeLog()
+	readOptions.IsRefusedByLog = refusals.bindContext(ctx)
 	expected, err := openExpectedFiles(ctx, c.Expected, readOptions)
 	if err != nil {
 		return err
 	}
 	defer expected.closeFiles()
-	policy, err := loadLatestPolicy(ctx, c.Policy)
-	if err != nil {
-		return err
-	}
 	if len(expected) > 0 {
 		options.FindExpected, options.NormalizeMessage = expected.findMessage, payoutfile.NormalizeMessage
 	}

@@ -78,3 +78,12 @@ func (r *spendingRules) listUsableLimits() limitSet {
 	}
 	return slices.Concat(r.limits, r.approvers.limits)
 }
+
+// LackedGrantAt reports whether the state shows that submitter had no grant of keyID at timestampMS. It
+// does not once the submitter has lost any grant since then.
+func (s *State) LackedGrantAt(submitter *Submitter, keyID string, timestampMS uint64) bool {
+	own, isNamed := s.keyOrdinals[keyID]
+	namespace := s.findParent(keyID)
+	isGranted := (isNamed && submitter.hasGrantBit(own)) != (namespace != nil && submitter.isGrantedNamespace(namespace))
+	return !isGranted && submitter.lastWithdrawalMS < timestampMS
+}

@@ -72,7 +72,7 @@ func (v *validator) checkRow(r *checkedRow) {
 	}
 	if v.options.hashesMessages {
 		hash := sha256.Sum256(NormalizeMessage(message))
-		r.message = hash[:]
+		r.message = append(hash[:], FormatTerms(&r.payout)...)
 		return
 	}
 	r.message = message

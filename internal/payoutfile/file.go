@@ -52,7 +52,7 @@ func NewRefusal(path string, cause error) error {
 // VisitMessageHashes calls visit with the SHA-256 of each row's normalized message. It reads input as OpenFile
 // does, but without a temporary file, and input may be empty. If only single rows are invalid, it visits the
 // others before it returns their RowErrors. An ID with conflicting rows gets a hash that no message has.
-func VisitMessageHashes(ctx context.Context, input io.Reader, options ReadOptions, visit func(requestID string, messageHash [sha256.Size]byte, isRefusable bool)) error {
+func VisitMessageHashes(ctx context.Context, input io.Reader, options ReadOptions, visit func(requestID string, messageHash [sha256.Size]byte, isRefusable bool, terms string)) error {
 	options.hashesMessages = true
 	rows := newSpool(&memoryStorage{})
 	summary, validationErr := validateRows(ctx, input, options, rows)
@@ -60,20 +60,27 @@ func VisitMessageHashes(ctx context.Context, input io.Reader, options ReadOption
 		return validationErr
 	}
 	for row, err := range rows.ReadRows() {
+		selectedOffset, isResolved := summary.selectedOffsets[row.RequestID]
 		switch firstLine, hasConflict := summary.conflictLines[row.RequestID]; {
 		case err != nil:
 			return err
-		case !hasConflict:
-			visit(row.RequestID, [sha256.Size]byte(row.Message), summary.refusableIDs[row.RequestID])
+		case !hasConflict && (!isResolved || row.Offset == selectedOffset):
+			visit(row.RequestID, [sha256.Size]byte(row.Message), summary.refusableIDs[row.RequestID], options.getRowTerms(&row))
 		case row.Line == firstLine:
-			visit(row.RequestID, sha256.Sum256(nil), false)
+			visit(row.RequestID, sha256.Sum256(nil), false, "")
 		}
 	}
 	return validationErr
 }
 
-// FindRow returns the first row with exactly the request ID, or nil.
+// FindRow returns the first row with exactly the request ID, or nil. It skips the rows that ReadOptions.IsRefusedByLog has excluded.
 func (f *File) FindRow(requestID string) (*Row, error) {
+	if offset, isResolved := f.Summary.selectedOffsets[requestID]; isResolved && offset == noOffset {
+		return nil, nil
+	} else if isResolved {
+		row, _, err := readRow(io.NewSectionReader(f.file, offset, f.size-offset), offset)
+		return &row, err
+	}
 	row, _, err := f.findSlot(requestID)
 	if err != nil || row == nil || row.RequestID != requestID {
 		return nil, err

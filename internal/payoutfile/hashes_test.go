@@ -10,7 +10,7 @@ import (
 
 func TestConflictingRowsYieldTheHashOfNeither(t *testing.T) {
 	readHash := func(rows string) (hash [sha256.Size]byte, err error) {
-		err = VisitMessageHashes(t.Context(), strings.NewReader(header+rows), ReadOptions{}, func(_ string, messageHash [sha256.Size]byte, _ bool) { hash = messageHash })
+		err = VisitMessageHashes(t.Context(), strings.NewReader(header+rows), ReadOptions{}, func(_ string, messageHash [sha256.Size]byte, _ bool, _ string) { hash = messageHash })
 		return hash, err
 	}
 	otherRow := strings.Replace(validRow, "1.00", "2.00", 1)

@@ -42,10 +42,13 @@ type ReadOptions struct {
 	// has refused. The row is then no error, and the file has no payout for it. It also gets a row with a message
 	// that a gateway would refuse, if another row has its ID and another message.
 	SkipInvalidRow func(requestID string, problem *RowError)
+	// IsRefusedByLog is optional, and requires SkipInvalidRow. It reports whether a row with these terms (see FormatTerms)
+	// could not be signed. It is called only for an ID with different valid rows, among which such a row does not count.
+	IsRefusedByLog func(requestID, terms string) (bool, error)
 	// SpoolDirectory holds the temporary file of the rows. The default is os.TempDir.
 	SpoolDirectory string
 
-	// hashesMessages replaces each message with the SHA-256 of its normalized form, to save memory. It
+	// hashesMessages replaces each message with the SHA-256 of its normalized form and its terms, to save memory. It
 	// also omits the objections, and makes a file without text JSON Lines without rows.
 	hashesMessages bool
 }

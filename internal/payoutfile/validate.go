@@ -38,12 +38,14 @@ type validator struct {
 	previousBank string
 	// refusableRows wait for the end of the file, since a later row may correct them.
 	refusableRows []checkedRow
+	// conflicts is indexed by request ID, and waits for the end of the file too.
+	conflicts map[string]*conflict
 }
 
 // validateRows also returns a summary with an error that concerns only single rows or the control totals.
 func validateRows(ctx context.Context, input io.Reader, options ReadOptions, rows *spool) (*Summary, error) {
-	v := validator{layout: &layout{options: &options, profile: cmp.Or(options.Profile, standardProfile)}, rows: rows}
-	v.summary = Summary{layout: v.layout, totals: map[string]*total{}, conflictLines: map[string]int{}, refusableIDs: map[string]bool{}}
+	v := validator{layout: &layout{options: &options, profile: cmp.Or(options.Profile, standardProfile)}, rows: rows, conflicts: map[string]*conflict{}}
+	v.summary = Summary{layout: v.layout, totals: map[string]*total{}, conflictLines: map[string]int{}, selectedOffsets: map[string]int64{}, refusableIDs: map[string]bool{}}
 	readRow, err := newRowReader(input, v.layout)
 	if err == nil {
 		err = v.readRows(ctx, readRow)
@@ -51,6 +53,7 @@ func validateRows(ctx context.Context, input io.Reader, options ReadOptions, row
 	if !errors.Is(err, io.EOF) {
 		return nil, errors.Join(v.problems.GetError(), err)
 	}
+	v.resolveConflicts()
 	if err := v.addRefusableRows(); err != nil {
 		return nil, err
 	}
@@ -145,7 +148,8 @@ func (v *validator) addRows(chunk []checkedRow) error {
 // addPayout makes the checks that depend on earlier rows.
 func (v *validator) addPayout(r *checkedRow) error {
 	request := client.Request{RequestID: r.payout.RequestID, KeyID: r.payout.KeyID, Message: r.message}
-	earlier, err := v.rows.addRow(Row{Request: request, Line: r.line, unsignedHash: r.unsignedHash})
+	added := Row{Request: request, Line: r.line, Offset: v.rows.size, unsignedHash: r.unsignedHash}
+	earlier, err := v.rows.addRow(added)
 	switch {
 	case err != nil:
 		return err
@@ -161,8 +165,11 @@ func (v *validator) addPayout(r *checkedRow) error {
 		v.summary.conflictLines[request.RequestID] = earlier.Line
 		r.problems = append(r.problems, &RowError{Line: r.line, Cause: fmt.Errorf("the transaction on line %d has the same EndToEndId, which is the request ID, so only one of them would be paid", earlier.Line)})
 	case !earlier.HasContent(request.KeyID, request.Message):
-		v.summary.conflictLines[request.RequestID] = earlier.Line
-		r.problems = append(r.problems, v.newFieldError(&r.row, fieldRequestID, fmt.Errorf("%q is also on line %d, with different content", request.RequestID, earlier.Line)))
+		problem := v.newFieldError(&r.row, fieldRequestID, fmt.Errorf("%q is also on line %d, with different content", request.RequestID, earlier.Line))
+		if !v.addConflict(earlier, added, problem) {
+			v.summary.conflictLines[request.RequestID] = earlier.Line
+			r.problems = append(r.problems, problem)
+		}
 	default:
 		v.summary.RepeatedRowCount++
 	}

@@ -12,6 +12,7 @@ import (
 	"os"
 	"sync/atomic"
 	"time"
+	"unique"
 
 	"github.com/purlane/custody/internal/verify/receiptfile"
 	"github.com/purlane/custody/receipt"
@@ -38,7 +39,8 @@ type merchantFiles struct {
 	expectedIDs      map[string]bool
 	expectedMessages map[string]messageHash
 	// conflictErr names a request ID that has different rows in two payout files, or is nil.
-	conflictErr error
+	conflictErr  error
+	mergeRetryAt time.Time
 	// unterminatedID is the last line of the ID file if that has no line end, or "".
 	unterminatedID string
 	// outcomes has the hash of a receipt's message, or the zero value for a cancellation.
@@ -153,7 +155,7 @@ func (r progressReader) Read(buffer []byte) (int, error) {
 }
 
 // mergeRecords returns what is known after a read. Unless it is complete, records only add to previous.
-func mergeRecords[Value bool | messageHash | recentReceipt](previous, records map[string]Value, isComplete bool) map[string]Value {
+func mergeRecords[Value bool | messageHash | recentReceipt | unique.Handle[string]](previous, records map[string]Value, isComplete bool) map[string]Value {
 	if isComplete || previous == nil {
 		return records
 	}

@@ -40,7 +40,7 @@ func (f *keyFixture) setUpFiles(t *testing.T) (payoutsFile string) {
 			return errors.Join(err, errors.New("invalid row"))
 		}
 		for message := range strings.SplitSeq(string(text), ",") {
-			visit(strings.Fields(message)[1], sha256.Sum256([]byte(message)), false)
+			visit(strings.Fields(message)[1], sha256.Sum256([]byte(message)), RowDetails{})
 		}
 		return nil
 	}
@@ -50,7 +50,7 @@ func (f *keyFixture) setUpFiles(t *testing.T) (payoutsFile string) {
 // readMessageLines reads a payout file with one message a line, which may be empty.
 func readMessageLines(_ context.Context, input io.Reader, visit RowVisitor) error {
 	for message := range strings.Lines(string(assert.RequireValue(io.ReadAll(input)))) {
-		visit(strings.Fields(message)[1], sha256.Sum256([]byte(strings.TrimSpace(message))), false)
+		visit(strings.Fields(message)[1], sha256.Sum256([]byte(strings.TrimSpace(message))), RowDetails{})
 	}
 	return nil
 }

@@ -41,6 +41,8 @@ type KeyConfig struct {
 	ExpectedFiles                 []string
 	// ReadExpected calls visit with each valid payout of input, the content of one of ExpectedFiles, even if it then fails.
 	ReadExpected func(ctx context.Context, input io.Reader, visit RowVisitor) error
+	// IsRefusedByLog is optional, and is asked about each of the different valid rows that two files have for one ID. Such a row does not count.
+	IsRefusedByLog func(ctx context.Context, requestID, terms string) (bool, error)
 	// NormalizeMessage, if set, converts a message to the form in which it is compared.
 	NormalizeMessage func(message []byte) []byte
 	// GracePeriod is how long after an entry's time the files may fail to list it.

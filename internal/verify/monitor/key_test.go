@@ -173,7 +173,7 @@ func TestReceiptMustHaveTheExpectedMessage(t *testing.T) {
 		f.key.ReadExpected = func(_ context.Context, input io.Reader, visit RowVisitor) error {
 			text, err := io.ReadAll(input)
 			for message := range strings.SplitSeq(string(text), ",") {
-				visit(strings.Fields(message)[1], sha256.Sum256([]byte(message)), false)
+				visit(strings.Fields(message)[1], sha256.Sum256([]byte(message)), RowDetails{})
 			}
 			return err
 		}

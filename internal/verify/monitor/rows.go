@@ -1,11 +1,15 @@
 package monitor
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"time"
+	"unique"
 
 	"github.com/purlane/custody/internal/platform/process"
 )
@@ -14,7 +18,15 @@ import (
 var InvalidRowHash = sha256.Sum256(nil)
 
 // RowVisitor gets a row's request ID, and the SHA-256 of the result of KeyConfig.NormalizeMessage or InvalidRowHash.
-type RowVisitor func(requestID string, messageHash [sha256.Size]byte, isRefusable bool)
+type RowVisitor func(requestID string, messageHash [sha256.Size]byte, details RowDetails)
+
+// RowDetails decides between different rows with one request ID in several files.
+type RowDetails struct {
+	// IsRefusable means that a gateway would refuse the row for its content.
+	IsRefusable bool
+	// Terms is the row's argument for KeyConfig.IsRefusedByLog.
+	Terms string
+}
 
 // payoutFile is one of KeyConfig.ExpectedFiles.
 type payoutFile struct {
@@ -23,6 +35,8 @@ type payoutFile struct {
 	hashes map[string]messageHash
 	// refusableIDs has the IDs of the rows that have a message which a gateway would refuse.
 	refusableIDs map[string]bool
+	// terms has RowDetails.Terms by request ID, if there are several files.
+	terms map[string]unique.Handle[string]
 }
 
 // readPayoutFiles reads the payout files that have changed, and then replaces expectedMessages.
@@ -36,22 +50,29 @@ func (f *keyFollower) readPayoutFiles(ctx context.Context) (err error) {
 				return err
 			}
 			defer input.Close()
-			hashes, refusableIDs := map[string]messageHash{}, map[string]bool{}
-			err = f.config.ReadExpected(ctx, progressReader{input, &f.hasReadData}, func(requestID string, hash [sha256.Size]byte, isRefusable bool) {
+			hashes, refusableIDs, terms := map[string]messageHash{}, map[string]bool{}, map[string]unique.Handle[string]{}
+			err = f.config.ReadExpected(ctx, progressReader{input, &f.hasReadData}, func(requestID string, hash [sha256.Size]byte, details RowDetails) {
 				hashes[requestID] = hash
-				if isRefusable || file.refusableIDs[requestID] {
-					refusableIDs[requestID] = isRefusable
+				if details.IsRefusable || file.refusableIDs[requestID] {
+					refusableIDs[requestID] = details.IsRefusable
+				}
+				if len(f.config.ExpectedFiles) > 1 {
+					terms[requestID] = unique.Make(details.Terms)
 				}
 			})
 			f.mutex.Lock()
 			defer f.mutex.Unlock()
 			file.hashes, hasChanged = mergeRecords(file.hashes, hashes, err == nil), true
 			file.refusableIDs = mergeRecords(file.refusableIDs, refusableIDs, err == nil)
+			file.terms = mergeRecords(file.terms, terms, err == nil)
 			return err
 		}))
 	}
-	if hasChanged {
-		merged, conflictErr := mergePayoutFiles(f.files.payoutFiles)
+	// The log can resolve a conflict later.
+	if startedAt := time.Now(); hasChanged || f.files.conflictErr != nil && startedAt.After(f.files.mergeRetryAt) {
+		merged, conflicts := mergePayoutFiles(f.files.payoutFiles)
+		conflictErr := f.resolveConflicts(ctx, merged, conflicts)
+		f.files.mergeRetryAt = time.Now().Add(3 * time.Since(startedAt))
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		f.files.expectedMessages, f.files.conflictErr, f.hasNewRows = merged, conflictErr, true
@@ -60,14 +81,13 @@ func (f *keyFollower) readPayoutFiles(ctx context.Context) (err error) {
 }
 
 // mergePayoutFiles prefers a valid row to a refusable one, and that to an invalid one. An ID with two
-// different rows of its best kind gets InvalidRowHash, which is an error if they are valid.
-func mergePayoutFiles(files []payoutFile) (merged map[string]messageHash, err error) {
+// different rows of its best kind gets InvalidRowHash, and is among conflictingIDs if they are valid.
+func mergePayoutFiles(files []payoutFile) (merged map[string]messageHash, conflictingIDs map[string]bool) {
 	if len(files) == 1 {
 		return files[0].hashes, nil
 	}
-	merged = map[string]messageHash{}
+	merged, conflictingIDs = map[string]messageHash{}, map[string]bool{}
 	refusable := map[string]messageHash{}
-	var conflictingIDs []string
 	for _, file := range files {
 		for requestID, hash := range file.hashes {
 			if file.refusableIDs[requestID] {
@@ -78,7 +98,7 @@ func mergePayoutFiles(files []payoutFile) (merged map[string]messageHash, err er
 			} else if earlier, isListed := merged[requestID]; !isListed || earlier == InvalidRowHash {
 				merged[requestID] = hash
 			} else if hash != earlier && hash != InvalidRowHash {
-				conflictingIDs = append(conflictingIDs, requestID)
+				conflictingIDs[requestID] = true
 			}
 		}
 	}
@@ -87,11 +107,36 @@ func mergePayoutFiles(files []payoutFile) (merged map[string]messageHash, err er
 			merged[requestID] = hash
 		}
 	}
-	for _, requestID := range conflictingIDs {
+	for requestID := range conflictingIDs {
 		merged[requestID] = InvalidRowHash
 	}
-	if len(conflictingIDs) > 0 {
-		err = fmt.Errorf("two payout files have different payouts with request_id %q", slices.Min(conflictingIDs))
+	return merged, conflictingIDs
+}
+
+// resolveConflicts gives each of conflictingIDs the only valid row that the log does not show to be refused.
+// It fails if two remain. If none does, the ID keeps InvalidRowHash.
+func (f *keyFollower) resolveConflicts(ctx context.Context, merged map[string]messageHash, conflictingIDs map[string]bool) (firstErr error) {
+	for _, requestID := range slices.Sorted(maps.Keys(conflictingIDs)) {
+		remaining := map[messageHash]bool{}
+		for _, file := range f.files.payoutFiles {
+			hash, isListed := file.hashes[requestID]
+			if !isListed || hash == InvalidRowHash || file.refusableIDs[requestID] {
+				continue
+			}
+			if f.config.IsRefusedByLog != nil {
+				if isRefused, err := f.config.IsRefusedByLog(ctx, requestID, file.terms[requestID].Value()); err != nil {
+					merged[requestID] = InvalidRowHash
+					return fmt.Errorf("two payout files have different payouts with request_id %q, and the log has not shown whether one was refused: %w", requestID, err)
+				} else if isRefused {
+					continue
+				}
+			}
+			remaining[hash], merged[requestID] = true, hash
+		}
+		if len(remaining) > 1 {
+			merged[requestID] = InvalidRowHash
+			firstErr = cmp.Or(firstErr, fmt.Errorf("two payout files have different payouts with request_id %q", requestID))
+		}
 	}
-	return merged, err
+	return firstErr
 }

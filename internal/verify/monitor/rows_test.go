@@ -17,8 +17,8 @@ func TestRefusableRowYieldsToAValidOne(t *testing.T) {
 		{[]payoutFile{invalid, refusable, refusable}, refusable},
 		{[]payoutFile{refusable, otherRefusable, refusable}, invalid},
 	} {
-		if merged, err := mergePayoutFiles(test.files); err != nil || merged["id"] != test.expected.hashes["id"] {
-			t.Errorf("case %d: got %x and error %v, expected %x", i, merged["id"], err, test.expected.hashes["id"])
+		if merged, conflictingIDs := mergePayoutFiles(test.files); len(conflictingIDs) > 0 || merged["id"] != test.expected.hashes["id"] {
+			t.Errorf("case %d: got %x and the conflicts %v, expected %x", i, merged["id"], conflictingIDs, test.expected.hashes["id"])
 		}
 	}
 }

@@ -117,7 +117,7 @@ func TestReleasedStateIsComparedWithAddedPayoutFile(t *testing.T) {
 		for line := range bytes.Lines(assert.RequireValue(io.ReadAll(input))) {
 			var signed receipt.Receipt
 			assert.RequireNoError(t, json.Unmarshal(line, &signed))
-			visit(signed.RequestID, sha256.Sum256(bytes.Replace(signed.Message, []byte("Thief"), []byte("Example Ltd"), 1)), false)
+			visit(signed.RequestID, sha256.Sum256(bytes.Replace(signed.Message, []byte("Thief"), []byte("Example Ltd"), 1)), RowDetails{})
 		}
 		return nil
 	}
