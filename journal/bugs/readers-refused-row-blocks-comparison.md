@@ -9,6 +9,6 @@ Status: fixed. Rank 2.
 **Cause.** Only a row without a message and with a parsed ID was skipped. A row that violates its scheme has a message, and the parsing of the others ended before their ID.
 
 **Fix.** A row that fails the gateway's scheme check or its objections is *refusable*. It yields to a valid row with its ID in any file, and is compared if it is alone, since an earlier release or `accept_values` may have signed it. Two different refusable rows count as an invalid one. The ID of a JSON object is parsed even after a missing or mistyped member.
-The reader keeps each refusable row in memory until the file ends. A row that was refused only for its date or its key still conflicts with its correction, because the file does not show that. That is an [open bug](refused-row-conflicts-with-correction.md).
+The reader keeps each refusable row in memory until the file ends. A row that was refused only for its date or its key still conflicted with its correction, because the file does not show that, until a [later fix](refused-row-conflicts-with-correction.md).
 
 **Test.** `TestRefusedRowYieldsToItsCorrection` and `TestRefusableRowYieldsToAValidOne`. `FuzzSkipInvalidRow` covers the parser.
