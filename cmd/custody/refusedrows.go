@@ -104,8 +104,8 @@ func (c *refusalChecker) isRefused(ctx context.Context, requestID, terms string)
 
 // isRefusedAt judges row in place of the entry at index. entry has no key and no submitter if it is yet to be logged.
 func (c *refusalChecker) isRefusedAt(ctx context.Context, row *receipt.Payout, index uint64, entry *receipt.RequestEntry) (bool, error) {
-	if isExpired := row.CheckDate(time.UnixMilli(int64(entry.TimestampMS))) != nil; isExpired {
-		return true, nil
+	if row.CheckDate(time.UnixMilli(int64(entry.TimestampMS))) != nil {
+		return true, nil //nolint:nilerr // That error is the verdict.
 	}
 	if row.Replaces != "" {
 		first, err := c.log.FindRequest(ctx, row.Replaces, c.checkpoint.Size)
