@@ -90,9 +90,9 @@ func (v *validator) resolveConflicts() {
 			v.summary.conflictLines[requestID] = c.rows[0].Line
 			v.problems.AddError(c.problem)
 		case len(remaining) == 1:
-			v.summary.selectedOffsets[requestID] = remaining[0].Offset
+			v.rows.selectedOffsets[requestID] = remaining[0].Offset
 		default:
-			v.summary.selectedOffsets[requestID] = noOffset
+			v.rows.selectedOffsets[requestID] = noOffset
 			v.options.SkipInvalidRow(requestID, c.problem)
 		}
 	}

@@ -60,7 +60,7 @@ func VisitMessageHashes(ctx context.Context, input io.Reader, options ReadOption
 		return validationErr
 	}
 	for row, err := range rows.ReadRows() {
-		selectedOffset, isResolved := summary.selectedOffsets[row.RequestID]
+		selectedOffset, isResolved := rows.selectedOffsets[row.RequestID]
 		switch firstLine, hasConflict := summary.conflictLines[row.RequestID]; {
 		case err != nil:
 			return err
@@ -75,7 +75,7 @@ func VisitMessageHashes(ctx context.Context, input io.Reader, options ReadOption
 
 // FindRow returns the first row with exactly the request ID, or nil. It skips the rows that ReadOptions.IsRefusedByLog has excluded.
 func (f *File) FindRow(requestID string) (*Row, error) {
-	if offset, isResolved := f.Summary.selectedOffsets[requestID]; isResolved && offset == noOffset {
+	if offset, isResolved := f.selectedOffsets[requestID]; isResolved && offset == noOffset {
 		return nil, nil
 	} else if isResolved {
 		row, _, err := readRow(io.NewSectionReader(f.file, offset, f.size-offset), offset)

@@ -212,7 +212,7 @@ func TestSpoolDistinguishesIDsWithEqualHash(t *testing.T) {
 	defer rows.file.Close()
 	assert.RequireValue(rows.addRow(Row{Line: 1, Request: client.Request{RequestID: "a"}}))
 	rows.offsets[maphash.String(hashSeed, "b")] = 0
-	if earlier := assert.RequireValue(rows.addRow(Row{Line: 2, Request: client.Request{RequestID: "b"}})); earlier != nil || assert.RequireValue((&File{Summary: new(Summary), spool: rows}).FindRow("b")).Line != 2 {
+	if earlier := assert.RequireValue(rows.addRow(Row{Line: 2, Request: client.Request{RequestID: "b"}})); earlier != nil || assert.RequireValue((&File{spool: rows}).FindRow("b")).Line != 2 {
 		t.Fatalf("ID b was confused with %+v", earlier)
 	}
 }

@@ -46,10 +46,12 @@ type spool struct {
 	offsets map[uint64]int64
 	// laterSpellings maps each further spelling of a UUID to its first row.
 	laterSpellings map[string]int64
+	// selectedOffsets maps an ID whose conflict the log has resolved to the Offset of its row, or to noOffset.
+	selectedOffsets map[string]int64
 }
 
 func newSpool(file spoolStorage) *spool {
-	return &spool{file: file, writer: bufio.NewWriterSize(file, 256<<10), offsets: map[uint64]int64{}, laterSpellings: map[string]int64{}}
+	return &spool{file: file, writer: bufio.NewWriterSize(file, 256<<10), offsets: map[uint64]int64{}, laterSpellings: map[string]int64{}, selectedOffsets: map[string]int64{}}
 }
 
 type spoolStorage interface {

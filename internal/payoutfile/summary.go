@@ -29,8 +29,6 @@ type Summary struct {
 	withoutAccountCount, withoutBankCount int
 	// conflictLines maps an ID that has rows with different content to the line of the first.
 	conflictLines map[string]int
-	// selectedOffsets maps an ID whose conflict the log has resolved to the Offset of its row, or to noOffset.
-	selectedOffsets map[string]int64
 	// refusableIDs has the IDs of the payouts that have a checkedRow.refusal.
 	refusableIDs map[string]bool
 }

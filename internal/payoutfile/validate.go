@@ -45,7 +45,7 @@ type validator struct {
 // validateRows also returns a summary with an error that concerns only single rows or the control totals.
 func validateRows(ctx context.Context, input io.Reader, options ReadOptions, rows *spool) (*Summary, error) {
 	v := validator{layout: &layout{options: &options, profile: cmp.Or(options.Profile, standardProfile)}, rows: rows, conflicts: map[string]*conflict{}}
-	v.summary = Summary{layout: v.layout, totals: map[string]*total{}, conflictLines: map[string]int{}, selectedOffsets: map[string]int64{}, refusableIDs: map[string]bool{}}
+	v.summary = Summary{layout: v.layout, totals: map[string]*total{}, conflictLines: map[string]int{}, refusableIDs: map[string]bool{}}
 	readRow, err := newRowReader(input, v.layout)
 	if err == nil {
 		err = v.readRows(ctx, readRow)
