@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -50,8 +51,6 @@ const (
 	// basePort is free, because the cluster has its own network namespace.
 	basePort     = 7400
 	pollInterval = 50 * time.Millisecond
-	// settlingTime lets the servers end the checks of their stores that follow a start.
-	settlingTime = 2 * time.Second
 )
 
 func TestMain(m *testing.M) {
@@ -160,6 +159,18 @@ func startLiveLoad(b *testing.B, running *cluster.Cluster) (stop func()) {
 	}
 }
 
+// cacheBlocks reads the blocks of all parties. A running server has the recent ones in the page cache, but a start evicts them.
+func cacheBlocks(b *testing.B, running *cluster.Cluster) {
+	for _, id := range protocol.AllParties.ListMembers() {
+		pattern := filepath.Join(storage.GetDirectory(running.GetParty(id).DataDirectory), "chain", "*.segment")
+		for _, path := range assert.RequireValue(filepath.Glob(pattern)) {
+			file := assert.RequireValue(os.Open(path))
+			_, err := io.Copy(io.Discard, file)
+			assert.RequireNoError(b, errors.Join(err, file.Close()))
+		}
+	}
+}
+
 func saveProfile(b *testing.B, party *devnet.Party) {
 	request := assert.RequireValue(http.NewRequestWithContext(b.Context(), http.MethodGet, party.Replica.AdminURL+"/debug/pprof/profile?seconds=4", nil))
 	response, err := http.DefaultClient.Do(request)
@@ -184,7 +195,7 @@ func BenchmarkCatchUp(b *testing.B) {
 	}
 	running, parties := startCluster(b), protocol.AllParties.ListMembers()
 	running.WaitForParties(b, protocol.AllParties)
-	time.Sleep(settlingTime)
+	cacheBlocks(b, running)
 	returning := parties[protocol.PartyCount-*returningCount:]
 	for _, id := range returning {
 		running.GetParty(id).Kill()
@@ -193,6 +204,7 @@ func BenchmarkCatchUp(b *testing.B) {
 		assert.RequireNoError(b, os.CopyFS(store, os.DirFS(getSavedStorePath())))
 		assert.RequireNoError(b, storage.AssignOwner(store, storage.NewOwner(running.Genesis, id)))
 	}
+	syscall.Sync() // The copies would otherwise delay the first fsyncs.
 	running.KillParties(protocol.NewPartySet(parties[:*failedCount]...))
 	links.SetBandwidth(*bandwidth)
 	for _, id := range parties[*failedCount:][:*tricklingCount] {
