@@ -80,7 +80,8 @@
 // idleTimeout or whose peer does not read. So a party that returns from a long pause gets new
 // connections, which is faster than verifying the votes of the whole pause. The dialer's retry
 // delay grows with the length of the outage. Only the store lane's listener keeps a silent
-// connection, for as long as the peer's kernel acknowledges the keepalives.
+// connection, for as long as the peer's kernel acknowledges the keepalives. A resumed process
+// reads nothing more from the closed connections, and starts no handshake with a dialer that has left.
 //
 // A replica refuses a client beyond its limits with a probe on the first stripe. The upper half of
 // its sequence number is the cause: 1 for the submitter's limit of clients, and 2 for the replica's

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -15,7 +16,10 @@ const (
 	idleTimeout = 4 * time.Second
 )
 
-var errIdle = fmt.Errorf("peer sent nothing for %s", idleTimeout)
+var (
+	errIdle  = fmt.Errorf("peer sent nothing for %s", idleTimeout)
+	errStale = errors.New("peer closed the connection while this process was paused")
+)
 
 // IsSilent shows a paused peer well before idleTimeout ends the connection.
 func (c *Conn) IsSilent() bool { return c.GetSilence() > silenceTimeout }
@@ -48,7 +52,8 @@ var processStart = time.Now()
 // all connections are aligned, so an idle process wakes once for all of them.
 func (c *Conn) monitorLiveness() {
 	var acknowledgedBytes uint64
-	for wait.SleepUntil(c.ctx, time.Now().Truncate(keepaliveInterval).Add(keepaliveInterval)) == nil {
+	for tickAt := time.Now(); wait.SleepUntil(c.ctx, time.Now().Truncate(keepaliveInterval).Add(keepaliveInterval)) == nil; tickAt = time.Now() {
+		c.closeIfStale(time.Since(tickAt))
 		// A connection across a partition must end, because TCP's backoff would stall it long after the partition.
 		previousBytes := acknowledgedBytes
 		if lanes[c.lane].outlastsPause && c.dialStripes == nil {
@@ -59,6 +64,14 @@ func (c *Conn) monitorLiveness() {
 		if c.isReceiving.Load() && c.idleTickCount.Add(1) > int64(idleTimeout/keepaliveInterval) && acknowledgedBytes == previousBytes {
 			c.cancel(errIdle)
 		}
+	}
+}
+
+// closeIfStale ends a connection that the peer has closed while this process was paused.
+// Its unread frames are seconds old, and would delay the catch-up and the next connection.
+func (c *Conn) closeIfStale(tickDuration time.Duration) {
+	if tickDuration > idleTimeout && c.getStripes()[0].socket.getSendState().isClosedByPeer {
+		c.cancel(errStale)
 	}
 }
 

@@ -3,6 +3,8 @@ package transport
 import (
 	"context"
 	"errors"
+	"io"
+	"net"
 	"testing"
 	"time"
 
@@ -38,5 +40,50 @@ func TestStoreConnectionOutlastsAPauseButNoPartition(t *testing.T) {
 	case cause := <-pausedCauses:
 		t.Errorf("the paused connection ended with %v, expected it to stay open", cause)
 	case <-time.After(keepaliveInterval * 3 / 2):
+	}
+}
+
+func waitUntilClosedByPeer(s *socket) {
+	for !s.getSendState().isClosedByPeer {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func TestResumedProcessDiscardsOnlyClosedConnections(t *testing.T) {
+	accepted := make(chan *Conn)
+	endpoint := startServer(t, func(conn *Conn) {
+		accepted <- conn
+		<-conn.Context().Done()
+	})
+	dialed := assert.RequireValue(dialAs(t, "client", endpoint, LaneClient))
+	conn := <-accepted
+	conn.closeIfStale(2 * idleTimeout)
+	dialed.Close()
+	waitUntilClosedByPeer(conn.getStripes()[0].socket)
+	conn.closeIfStale(keepaliveInterval)
+	if cause := context.Cause(conn.Context()); errors.Is(cause, errStale) {
+		t.Fatal("the connection counts as stale while it is open, or without a pause")
+	}
+	// A keepalive that meets the peer's reset can end the connection first.
+	if conn.closeIfStale(2 * idleTimeout); conn.Context().Err() == nil {
+		t.Errorf("the connection is open after a pause, expected %v", errStale)
+	}
+}
+
+func TestDialerThatHasLeftGetsNoHandshake(t *testing.T) {
+	listener := assert.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	dialed := assert.RequireValue(net.Dial("tcp", listener.Addr().String()))
+	assert.RequireValue(dialed.Write([]byte("hello")))
+	assert.RequireNoError(t, dialed.Close())
+	accepted := assert.RequireValue(listener.Accept())
+	defer accepted.Close()
+	waitUntilClosedByPeer(newSocket(accepted))
+
+	if new(server).serveSocket(t.Context(), accepted) == nil {
+		t.Fatal("serveSocket returned nil, expected an error")
+	}
+	if unread, err := io.ReadAll(accepted); string(unread) != "hello" {
+		t.Errorf("the socket has the unread bytes %q and the error %v, expected all of them", unread, err)
 	}
 }

@@ -81,6 +81,10 @@ func (s *server) serveSocket(ctx context.Context, tcpConn net.Conn) error {
 	accepted.tlsConn = tls.Server(accepted.socket, s.config)
 	leaveHandshakes := sync.OnceFunc(func() { s.handshakes.removeConnection(tcpConn) })
 	defer leaveHandshakes()
+	// After a pause, the backlog has every dial that has timed out meanwhile.
+	if accepted.socket.getSendState().isClosedByPeer {
+		return errors.New("the dialer has closed the connection")
+	}
 	token, err := s.completeHandshake(ctx, accepted)
 	if err != nil {
 		return err

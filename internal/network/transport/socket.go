@@ -36,6 +36,8 @@ type sendState struct {
 	acknowledgedBytes uint64
 	// isRetransmitting means that TCP is recovering from a loss.
 	isRetransmitting bool
+	// isClosedByPeer is true even while the bytes that the peer sent before are unread.
+	isClosedByPeer bool
 }
 
 func newSocket(conn net.Conn) *socket {

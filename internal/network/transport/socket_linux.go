@@ -44,6 +44,7 @@ func (s *socket) getSendState() (state sendState) {
 				unsentBytes:       int(info.Notsent_bytes),
 				acknowledgedBytes: info.Bytes_acked,
 				isRetransmitting:  info.Ca_state >= congestionStateRecovery,
+				isClosedByPeer:    info.State == unix.BPF_TCP_CLOSE_WAIT || info.State == unix.BPF_TCP_CLOSE,
 			}
 		}
 	})
