@@ -19,13 +19,18 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
+const defaultSequenceWait = 100 * time.Millisecond
+
 // approverTable gets payouts approved by approval services. A nil table has none.
 //
 // Only the parties refuse a payout. The gateway asks the services first if the amount is above a configured bound, and
 // then sends the payout whatever they have answered, because it may be logged or need no approval. If the parties answer
 // approval_required, it collects the remaining answers, and sends the payout once more if it has a new approval.
+// It also asks first about a payout that is part of a sequence, because a second attempt would add a round to that.
 type approverTable struct {
-	rules        []*approverRule
+	rules []*approverRule
+	// sequenceWait bounds the wait for the answers about payouts that may need no approval.
+	sequenceWait time.Duration
 	answers      *prometheus.CounterVec
 	waitSeconds  prometheus.Histogram
 	secondRounds prometheus.Counter
@@ -45,6 +50,7 @@ func newApproverTable(rules []config.ApproverRule, metrics prometheus.Registerer
 	}
 	factory := promauto.With(metrics)
 	t := &approverTable{
+		sequenceWait: defaultSequenceWait,
 		answers: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "custody_gateway_approver_answers_total", Help: "Answers of approval services that a payout waited for, by outcome: approved, refused or undecided.",
 		}, []string{"outcome"}),
@@ -114,12 +120,13 @@ func (t *approverTable) loadTokens() (useTokens []func(), err error) {
 
 // inquiry is the state of one payout that its rule's services can approve.
 type inquiry struct {
-	// position is the payout's index in its round.
-	position int
-	rule     *approverRule
-	payout   approver.Payout
-	// isUrgent means that the services are asked before the payout is first sent.
+	rule   *approverRule
+	payout approver.Payout
+	// isUrgent means that the payout is first sent only once it has a quorum of approvals, or can get no further answer.
 	isUrgent bool
+	// sentCount is the number of approvals with which the payout was last sent. isRepeated means that it is being sent again.
+	sentCount  int
+	isRepeated bool
 	// answers is nil until the services are asked. They have until deadline.
 	answers   chan service.Answer
 	deadline  time.Time
@@ -127,20 +134,17 @@ type inquiry struct {
 	refusals  []*service.Refusal
 }
 
-// newInquiry returns nil for a request that no service could approve. private is nil for a request without an instruction.
-func (t *approverTable) newInquiry(request *client.Request, private *privatePayout) *inquiry {
+// newInquiry returns nil for a request that no service could approve.
+func (t *approverTable) newInquiry(request *privatePayout) *inquiry {
 	index := slices.IndexFunc(t.rules, func(rule *approverRule) bool { return rule.keys.ContainsKey(request.KeyID) })
-	if index < 0 || private == nil && receipt.IsPrivate(request.Message) {
+	if index < 0 || request.instruction == nil && receipt.IsPrivate(request.Message) {
 		return nil
 	}
 	amount, isPayout, _ := receipt.CheckMessage(request.Message, []byte(request.RequestID), []byte(request.KeyID))
 	if !isPayout || len(request.Message) > client.MaxMessageSize {
 		return nil
 	}
-	q := &inquiry{rule: t.rules[index], payout: approver.Payout{Message: request.Message}}
-	if private != nil {
-		q.payout.Instruction, q.payout.InstructionSalt = private.instruction, private.salt
-	}
+	q := &inquiry{rule: t.rules[index], payout: approver.Payout{Message: request.Message, Instruction: request.instruction, InstructionSalt: request.salt}}
 	bound, hasBound := q.rule.askAbove[amount.Currency]
 	// The caller's own approvals are likely to suffice.
 	q.isUrgent = hasBound && amount.MinorUnits > bound && !slices.ContainsFunc(request.Approvals, q.isCoveredBy)
@@ -170,21 +174,47 @@ func (t *approverTable) askServices(inquiries []*inquiry) {
 	}
 }
 
+func (q *inquiry) hasAllAnswers() bool {
+	return len(q.approvals)+len(q.refusals) >= len(q.rule.services)
+}
+
+// isSettled reports whether the parties' next answer is the payout's final result.
+func (q *inquiry) isSettled() bool {
+	return q == nil || q.hasAllAnswers() && !slices.ContainsFunc(q.refusals, func(refusal *service.Refusal) bool { return refusal.IsTemporary })
+}
+
 // collectAnswers returns once q has approvalCount approvals, or can get no further answer.
 func (t *approverTable) collectAnswers(ctx context.Context, q *inquiry, approvalCount int) {
-	for len(q.approvals) < approvalCount && len(q.approvals)+len(q.refusals) < len(q.rule.services) {
+	for len(q.approvals) < approvalCount && !q.hasAllAnswers() {
 		answer, hasAnswer := service.WaitForAnswer(ctx, q.answers, q.deadline)
 		if !hasAnswer {
 			answer.Refusal = &service.Refusal{Reason: fmt.Sprintf("an approval service has not answered within %s", q.rule.services[0].Timeout), IsTemporary: true}
 		}
-		outcome := "approved"
-		if answer.Refusal == nil {
-			q.approvals = append(q.approvals, answer.Approval)
-		} else if q.refusals, outcome = append(q.refusals, answer.Refusal), "refused"; answer.Refusal.IsTemporary {
-			outcome = "undecided"
-		}
-		t.answers.WithLabelValues(outcome).Inc()
+		t.recordAnswer(q, answer)
 	}
+}
+
+// receiveAnswers takes the answers that come before deadline. The services can still give the others.
+func (t *approverTable) receiveAnswers(ctx context.Context, payouts []*privatePayout, deadline time.Time) {
+	for _, p := range payouts {
+		for q := p.inquiry; q != nil && q.answers != nil && !q.hasAllAnswers() && p.isUnanswered(); {
+			answer, hasAnswer := service.WaitForAnswer(ctx, q.answers, deadline)
+			if !hasAnswer {
+				break
+			}
+			t.recordAnswer(q, answer)
+		}
+	}
+}
+
+func (t *approverTable) recordAnswer(q *inquiry, answer service.Answer) {
+	outcome := "approved"
+	if answer.Refusal == nil {
+		q.approvals = append(q.approvals, answer.Approval)
+	} else if q.refusals, outcome = append(q.refusals, answer.Refusal), "refused"; answer.Refusal.IsTemporary {
+		outcome = "undecided"
+	}
+	t.answers.WithLabelValues(outcome).Inc()
 }
 
 // addApprovals returns request with the services' approvals and those of its own that cover it. If they exceed
@@ -215,139 +245,119 @@ func needsApproval(result client.Result) bool {
 	return result.Err != nil && result.Err.Code == client.CodeApprovalRequired
 }
 
-// signBatch is signer.SignBatch with the services' approvals. private is nil, or has the instruction of each request.
-func (t *approverTable) signBatch(ctx context.Context, signer Signer, requests []client.Request, private []*privatePayout) ([]client.Result, error) {
+// openInquiries gives an inquiry to each of a call's payouts that a service could approve, and reports whether there is one.
+func (t *approverTable) openInquiries(ctx context.Context, payouts []*privatePayout) (hasInquiry bool) {
 	if t == nil {
-		return signer.SignBatch(ctx, requests)
+		return false
 	}
-	inquiries := make([]*inquiry, len(requests))
-	for position := range requests {
-		var own *privatePayout
-		if private != nil {
-			own = private[position]
+	for _, p := range selectPayouts(payouts, (*privatePayout).isUnanswered) {
+		p.inquiry = t.newInquiry(p)
+		hasInquiry = hasInquiry || p.inquiry != nil
+	}
+	if hasInquiry {
+		early := selectSequences(payouts)
+		t.askServices(listInquiries(early, func(*privatePayout) bool { return true }))
+		t.askServices(listInquiries(payouts, func(p *privatePayout) bool { return p.inquiry.isUrgent && !p.needsLookup() }))
+		// The answers about a payout that needs a lookup arrive during that.
+		t.receiveAnswers(ctx, slices.DeleteFunc(early, (*privatePayout).needsLookup), time.Now().Add(t.sequenceWait))
+	}
+	return hasInquiry
+}
+
+func listInquiries(payouts []*privatePayout, isSelected func(*privatePayout) bool) (inquiries []*inquiry) {
+	for _, p := range payouts {
+		if p.inquiry != nil && isSelected(p) {
+			inquiries = append(inquiries, p.inquiry)
 		}
-		inquiries[position] = t.newInquiry(&requests[position], own)
 	}
-	if !slices.ContainsFunc(inquiries, func(q *inquiry) bool { return q != nil }) {
+	return inquiries
+}
+
+// signBatch is signer.SignBatch with the services' approvals.
+func (t *approverTable) signBatch(ctx context.Context, signer Signer, requests []client.Request) ([]client.Result, error) {
+	if t == nil {
 		return signer.SignBatch(ctx, requests)
 	}
 	ctx, cancel := context.WithTimeout(ctx, client.CallTimeout)
 	defer cancel()
-	results := make([]client.Result, len(requests))
-	for isFirst := true; slices.Contains(results, client.Result{}); isFirst = false {
-		positions := selectRound(requests, inquiries, results)
-		if len(positions) == 0 {
-			break
-		}
-		round, roundInquiries := make([]client.Request, len(positions)), []*inquiry(nil)
-		for i, position := range positions {
-			round[i] = requests[position]
-			if q := inquiries[position]; q != nil {
-				q.position, roundInquiries = i, append(roundInquiries, q)
-			}
-		}
-		answers, err := t.signRound(ctx, signer, round, roundInquiries)
-		if err != nil && isFirst {
+	payouts := make([]*privatePayout, len(requests))
+	for i, request := range requests {
+		payouts[i] = &privatePayout{Request: request}
+	}
+	if !t.openInquiries(ctx, payouts) {
+		return signer.SignBatch(ctx, requests)
+	}
+	for isFirst := true; slices.ContainsFunc(payouts, (*privatePayout).isUnanswered); isFirst = false {
+		t.receiveAnswers(ctx, payouts, time.Time{})
+		ready, _ := selectPayoutRound(payouts)
+		if err := t.signRound(ctx, signer, ready, isFirst); err != nil {
 			return nil, err
 		}
-		for i, position := range positions {
-			if err != nil {
-				results[position] = newRetryResult("the attempt after an earlier request with the same request_id", err)
-			} else {
-				results[position] = answers[i]
-			}
-		}
+	}
+	results := make([]client.Result, len(payouts))
+	for i, p := range payouts {
+		results[i] = p.result
 	}
 	return results, nil
 }
 
-// selectRound returns the positions without a result that can be sent now. A request with an inquiry may be sent again
-// with an approval, so a later one with its ID waits for its result. If that is retryable, selectRound fails the later one.
-func selectRound(requests []client.Request, inquiries []*inquiry, results []client.Result) (positions []int) {
-	order := requestOrder{}
-	for position := range requests {
-		requestID := requests[position].RequestID
-		switch state := order.getState(requestID); {
-		case results[position] != client.Result{}:
-			order.recordResult(requestID, results[position])
-		case state == idUndecided:
-			results[position].Err = errEarlierUndecided
-		case state != idAwaited:
-			positions = append(positions, position)
-			if inquiries[position] != nil && position < len(requests)-1 {
-				order.raiseState(requestID, idAwaited)
-			}
+// signRound sends payouts once. It gives each a result, except those that are to be sent again with a further approval.
+// Only the first round of a call returns an error, which means that the call sent nothing.
+func (t *approverTable) signRound(ctx context.Context, signer Signer, payouts []*privatePayout, isFirst bool) error {
+	if len(payouts) == 0 {
+		return nil
+	}
+	results, err := signer.SignBatch(ctx, t.approveInAdvance(ctx, payouts))
+	if err != nil && isFirst {
+		return err
+	}
+	setResults(payouts, results, err, "a later attempt of this call")
+	if t != nil {
+		t.reviewRefusals(ctx, payouts)
+	}
+	return nil
+}
+
+// approveInAdvance returns the requests of payouts with the approvals that have arrived, and with a quorum for each urgent one that can get it.
+func (t *approverTable) approveInAdvance(ctx context.Context, payouts []*privatePayout) []client.Request {
+	if urgent := listInquiries(payouts, func(p *privatePayout) bool { return p.inquiry.isUrgent && !p.inquiry.isRepeated }); len(urgent) > 0 {
+		startedAt := time.Now()
+		t.askServices(urgent)
+		for _, q := range urgent {
+			t.collectAnswers(ctx, q, q.rule.quorum)
+		}
+		t.waitSeconds.Observe(time.Since(startedAt).Seconds())
+	}
+	requests := listRequests(payouts)
+	for i, p := range payouts {
+		if q := p.inquiry; q != nil && len(q.approvals) > 0 {
+			requests[i], q.sentCount = q.addApprovals(p.Request), len(q.approvals)
 		}
 	}
-	return positions
+	return requests
 }
 
-// signRound sends requests, and again those of inquiries that need a further approval.
-func (t *approverTable) signRound(ctx context.Context, signer Signer, requests []client.Request, inquiries []*inquiry) ([]client.Result, error) {
-	urgent := slices.DeleteFunc(slices.Clone(inquiries), func(q *inquiry) bool { return !q.isUrgent })
-	results, err := signer.SignBatch(ctx, t.approveInAdvance(ctx, requests, urgent))
-	if err != nil {
-		return nil, err
-	}
-	inquiries = slices.DeleteFunc(inquiries, func(q *inquiry) bool { return !needsApproval(results[q.position]) })
-	if len(inquiries) > 0 {
-		t.signAgain(ctx, signer, requests, inquiries, results)
-	}
-	return results, nil
-}
-
-// approveInAdvance returns requests with a quorum of approvals for each of urgent that can get one.
-func (t *approverTable) approveInAdvance(ctx context.Context, requests []client.Request, urgent []*inquiry) []client.Request {
-	if len(urgent) == 0 {
-		return requests
-	}
-	startedAt, approved := time.Now(), slices.Clone(requests)
-	t.askServices(urgent)
-	for _, q := range urgent {
-		t.collectAnswers(ctx, q, q.rule.quorum)
-		approved[q.position] = q.addApprovals(requests[q.position])
-	}
-	t.waitSeconds.Observe(time.Since(startedAt).Seconds())
-	return approved
-}
-
-// signAgain replaces the results of inquiries, for which the parties have answered approval_required.
-func (t *approverTable) signAgain(ctx context.Context, signer Signer, requests []client.Request, inquiries []*inquiry, results []client.Result) {
-	t.askServices(inquiries)
-	// The first pass is for the payouts that have not had a quorum, which need not wait for a service that hangs.
-	for _, waitsForAll := range []bool{false, true} {
-		var repeated []client.Request
-		var positions []int
-		for _, q := range inquiries {
-			if !needsApproval(results[q.position]) {
-				continue
-			}
-			sentCount, neededCount := len(q.approvals), q.rule.quorum
-			if waitsForAll {
+// reviewRefusals clears each result approval_required for which the services give a further approval, and explains the others.
+func (t *approverTable) reviewRefusals(ctx context.Context, payouts []*privatePayout) {
+	t.askServices(listInquiries(payouts, func(p *privatePayout) bool { return needsApproval(p.result) }))
+	for _, p := range payouts {
+		switch q, problem := p.inquiry, p.result.Err; {
+		case q == nil || problem == nil:
+		case q.isRepeated && problem.Code == client.CodeOverloaded:
+			p.result = newRetryResult("the attempt with an approval", problem)
+		case needsApproval(p.result):
+			// A payout that has not had a quorum need not wait for a service that hangs.
+			neededCount := q.rule.quorum
+			if q.sentCount >= neededCount {
 				neededCount = len(q.rule.services)
 			}
-			if t.collectAnswers(ctx, q, neededCount); len(q.approvals) > sentCount {
-				repeated, positions = append(repeated, q.addApprovals(requests[q.position])), append(positions, q.position)
-			}
-		}
-		if len(repeated) == 0 {
-			continue
-		}
-		t.secondRounds.Add(float64(len(repeated)))
-		answers, err := signer.SignBatch(ctx, repeated)
-		for i, position := range positions {
-			if err != nil {
-				results[position] = newRetryResult("the attempt with an approval", err)
-			} else if problem := answers[i].Err; problem != nil && problem.Code == client.CodeOverloaded {
-				results[position] = newRetryResult("the attempt with an approval", problem)
+			t.collectAnswers(ctx, q, neededCount)
+			if len(q.approvals) > q.sentCount {
+				p.result, q.isRepeated = client.Result{}, true
+				t.secondRounds.Inc()
 			} else {
-				results[position] = answers[i]
+				p.result.Err = q.explainRefusal(problem)
 			}
-		}
-	}
-	for _, q := range inquiries {
-		if result := &results[q.position]; needsApproval(*result) {
-			result.Err = q.explainRefusal(result.Err)
 		}
 	}
 }

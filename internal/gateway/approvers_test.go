@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -56,12 +57,16 @@ func (s *quorumSigner) SignBatch(ctx context.Context, requests []client.Request)
 	return results, err
 }
 
-func approveMessage(message []byte) *client.Approval {
-	tree := assert.RequireValue(approval.NewTree([][32]byte{approval.HashMessage(message)}))
+func approveMessage(messages ...[]byte) *client.Approval {
+	var leaves [][32]byte
+	for _, message := range messages {
+		leaves = append(leaves, approval.HashMessage(message))
+	}
+	tree := assert.RequireValue(approval.NewTree(leaves))
 	return approval.Sign(ed25519.NewKeyFromSeed(make([]byte, 32)), protocol.Digest{}, time.Now().Add(time.Hour), tree)
 }
 
-// startServices returns a rule that asks above 1.00 EUR for key-0. Each stub takes one payout in a call.
+// startServices returns a rule that asks above 1.00 EUR for key-0.
 func startServices(t *testing.T, quorum int, timeout time.Duration, behaviours ...string) (table *approverTable, askedCount *atomic.Int64) {
 	rule := config.ApproverRule{Keys: []string{"key-0"}, AskAbove: map[string]string{"EUR": "1"}, Quorum: quorum, Timeout: timeout}
 	tokenPath, askedCount := filepath.Join(t.TempDir(), "token"), new(atomic.Int64)
@@ -71,11 +76,18 @@ func startServices(t *testing.T, quorum int, timeout time.Duration, behaviours .
 			var request struct{ Payouts []approver.Payout }
 			_ = json.NewDecoder(r.Body).Decode(&request)
 			askedCount.Add(int64(len(request.Payouts)))
+			var positions []int
+			var messages [][]byte
+			var refusals []string
+			for position, payout := range request.Payouts {
+				positions, messages = append(positions, position), append(messages, payout.Message)
+				refusals = append(refusals, fmt.Sprintf(`{"position":%d,"reason":"not listed"}`, position))
+			}
 			switch behaviour {
 			case serviceApproves:
-				_ = json.NewEncoder(w).Encode(map[string]any{"approved": []int{0}, "approval": approveMessage(request.Payouts[0].Message)})
+				_ = json.NewEncoder(w).Encode(map[string]any{"approved": positions, "approval": approveMessage(messages...)})
 			case serviceRefuses:
-				_, _ = w.Write([]byte(`{"refusals":[{"position":0,"reason":"not listed"}]}`))
+				_, _ = fmt.Fprintf(w, `{"refusals":[%s]}`, strings.Join(refusals, ","))
 			case serviceFails:
 				w.WriteHeader(http.StatusBadGateway)
 			case serviceHangs:
@@ -127,7 +139,7 @@ func TestOnlyThePartiesRefuseAPayout(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			table, _ := startServices(t, c.quorum, c.timeout, strings.Fields(c.services)...)
 			startedAt := time.Now()
-			results, err := table.signBatch(t.Context(), &c.signer, []client.Request{buildEuroRequest("other", "key-0", 1), c.request}, nil)
+			results, err := table.signBatch(t.Context(), &c.signer, []client.Request{buildEuroRequest("other", "key-0", 1), c.request})
 			assert.RequireNoError(t, err)
 			if _, err := results[1].Unpack(); c.expectedError == "" {
 				assert.RequireNoError(t, err)
@@ -195,10 +207,13 @@ func TestApprovalRoundKeepsRequestsWithOneIDInOrder(t *testing.T) {
 		{serviceFails, 50, "unavailable ok unavailable unavailable"},
 		{serviceFails, 101, "unavailable ok unavailable unavailable"},
 	} {
-		for _, laterID := range []string{uuid, strings.ToUpper(uuid)} {
+		// Without a wait, the services answer after the first round has been selected.
+		for variant := range 4 {
+			laterID := []string{uuid, strings.ToUpper(uuid)}[variant%2]
 			table, _ := startServices(t, 1, time.Hour, c.behaviour)
+			table.sequenceWait = []time.Duration{0, time.Hour}[variant/2]
 			requests := []client.Request{buildEuroRequest(uuid, "key-0", c.firstAmount), buildEuroRequest("other", "key-0", 1), buildEuroRequest(laterID, "key-0", 5), buildEuroRequest(laterID, "key-1", 6)}
-			results := assert.RequireValue(table.signBatch(t.Context(), &dailyTotalSigner{logSigner{messages: map[string][]byte{}}}, requests, nil))
+			results := assert.RequireValue(table.signBatch(t.Context(), &dailyTotalSigner{logSigner{messages: map[string][]byte{}}}, requests))
 			if codes := formatCodes(results); codes != c.expectedCodes {
 				t.Errorf("service %s, first amount %d, later ID %s: codes are %s, expected %s", c.behaviour, c.firstAmount, laterID, codes, c.expectedCodes)
 			}

@@ -56,6 +56,8 @@ type call struct {
 	cancelTimeout context.CancelFunc
 	// hasChargedResponse means that the response is a transfer of the reservation.
 	hasChargedResponse bool
+	// lookups is set by signPayouts.
+	lookups *lookupCache
 	// connection is set while the call keeps it from being closed.
 	connection *connection
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/config"
@@ -22,10 +23,27 @@ func (p *privatePayout) useSecret(secret *config.BlindingSecret) {
 	_ = p.buildMessage(p.parseMessage(), secret)
 }
 
-// resolveConflicts finds the payouts that conflict only because they are logged under another secret than
+// startResolution runs resolveConflicts beside the call's later rounds, which keep seeing the conflicts.
+// finishResolution waits for it, and then updates payouts.
+func (c *call) startResolution(ctx context.Context, payouts []*privatePayout, secrets []config.BlindingSecret, payoutCount int) (finishResolution func()) {
+	copies := make([]*privatePayout, len(payouts))
+	for i, p := range payouts {
+		copies[i] = new(*p)
+	}
+	var resolver sync.WaitGroup
+	resolver.Go(func() { c.resolveConflicts(ctx, copies, secrets, payoutCount) })
+	return func() {
+		resolver.Wait()
+		for i, p := range payouts {
+			*p = *copies[i]
+		}
+	}
+}
+
+// resolveConflicts finds those of payouts that conflict only because they are logged under another secret than
 // secrets[0]. Their call has payoutCount payouts in all.
 func (c *call) resolveConflicts(ctx context.Context, payouts []*privatePayout, secrets []config.BlindingSecret, payoutCount int) {
-	payouts, untried := selectPayouts(payouts, (*privatePayout).hasConflict), secrets[1:]
+	untried := secrets[1:]
 	if len(payouts) > secretSampleSize && len(untried) > 0 {
 		// One batch is several times as fast as a lookup for each of its payouts.
 		var likely []config.BlindingSecret
@@ -55,7 +73,7 @@ func (c *call) resolveConflicts(ctx context.Context, payouts []*privatePayout, s
 // compareLogged replaces the conflict of p if the logged message is p under another secret, or might be.
 func (c *call) compareLogged(ctx context.Context, p *privatePayout, secrets []config.BlindingSecret) {
 	// The token's scope does not apply, since the caller learns only of a message with its own key and public fields.
-	signed, err := c.signer.unscoped.GetReceipt(ctx, p.RequestID)
+	signed, err := c.lookups.getReceipt(ctx, p.RequestID)
 	if problem := client.AsError(err); problem != nil {
 		if p.isArchived = problem.Code == client.CodeArchived; problem.IsRetryable() {
 			p.result = newRetryResult("request_id is logged, perhaps under another blinding secret; its lookup", err)

@@ -38,11 +38,29 @@ func (o requestOrder) raiseState(requestID string, state idState) {
 	o[canonicalID] = max(o[canonicalID], state)
 }
 
+// showsLogEntry reports whether result, which must not be empty, means that the log has its request ID.
+func showsLogEntry(result client.Result) bool {
+	return result.Err == nil || result.Err.Code == client.CodeRequestIDConflict || result.Err.Code == client.CodeCancelled
+}
+
 func (o requestOrder) recordResult(requestID string, result client.Result) {
 	switch {
-	case result.Err == nil, result.Err.Code == client.CodeRequestIDConflict, result.Err.Code == client.CodeCancelled:
+	case showsLogEntry(result):
 		o.raiseState(requestID, idTaken)
 	case result.Err.IsRetryable():
 		o.raiseState(requestID, idUndecided)
 	}
+}
+
+// selectSequences returns the unanswered payouts that wait for a lookup or another payout, and those for which another waits.
+func selectSequences(payouts []*privatePayout) []*privatePayout {
+	payouts = selectPayouts(payouts, (*privatePayout).isUnanswered)
+	useCounts := make(map[string]int, len(payouts))
+	for _, p := range payouts {
+		useCounts[receipt.CanonicalizeRequestID(p.RequestID)]++
+		useCounts[receipt.CanonicalizeRequestID(p.replacesID)]++
+	}
+	return selectPayouts(payouts, func(p *privatePayout) bool {
+		return p.needsLookup() || useCounts[receipt.CanonicalizeRequestID(p.RequestID)] > 1
+	})
 }

@@ -13,20 +13,24 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
-// maxPayoutRounds bounds the work for a call whose payouts wait for each other. A first payout and its replacement take three rounds.
-const maxPayoutRounds = 8
+// maxPayoutSteps bounds the work for a call whose payouts wait for each other. A first payout and its replacement take three steps,
+// of which two ask the parties. Each approval that comes late adds one.
+const maxPayoutSteps = 16
 
 // errNoBlindingSecret leaves the outcome unknown, since another gateway may have signed the payouts.
 var errNoBlindingSecret = client.Errorf(client.CodeUnavailable,
 	"this gateway has no blinding secret, so it builds no private payout and this call sent nothing; give it the platform's %s, which `custody setup blinding-secret` creates", config.BlindingFileName)
 
 // privatePayout is one element of a call to POST /v1/payouts. Only Request reaches the SDK.
+// A request of another route has no instruction, and passes as one through the rounds for approvals.
 type privatePayout struct {
 	client.Request
 	instruction, salt []byte
 	replacesID        string
 	// objection says why no bank could pay the payout. It does not refuse one that is logged.
 	objection error
+	// inquiry is nil unless an approval service can approve the payout.
+	inquiry *inquiry
 	// isChecked is set by checkPayout.
 	isChecked bool
 	// isArchived means that the ID conflicts with a message that no party supplies.
@@ -72,7 +76,8 @@ func (h *Handler) admitPayouts(c *call) (payouts []*privatePayout, secrets []con
 	}
 	payouts, err = decodePayouts(c, &secrets[0], time.Now())
 	if err == nil {
-		err = c.reserveBytes(estimateLookupSize(len(selectPayouts(payouts, (*privatePayout).needsLookup))))
+		checkCount := len(selectPayouts(payouts, (*privatePayout).needsLookup))
+		err = c.reserveBytes(estimateLookupSize(checkCount) + estimateLookupSize(2*min(checkCount, maxPrefetchedPayouts)))
 	}
 	if err := c.admitCall(len(payouts), err); err != nil {
 		return nil, nil, err
@@ -116,29 +121,47 @@ func newRetryResult(action string, cause error) client.Result {
 	return client.Result{Err: client.Errorf(client.CodeUnavailable, "%s failed with %s; retry with the same request_id", action, client.AsError(cause).Code)}
 }
 
-// signPayouts gives each payout a result, unless it returns an error, which means that it sent nothing. In each
-// round it sends the payouts that are ready, and meanwhile checks those that need a lookup.
+// signPayouts gives each payout a result, unless it returns an error, which means that it sent nothing.
+//
+// It takes two rounds with the parties. The first sends the payouts that depend on nothing, and makes the lookups
+// that the others may need. The second sends the others, and resolves the conflicts of the first.
 func (c *call) signPayouts(payouts []*privatePayout, secrets []config.BlindingSecret) error {
 	ctx, cancel := context.WithTimeout(c.request.Context(), client.CallTimeout)
 	defer cancel()
+	c.lookups = newLookupCache(c.signer.unscoped)
+	defer c.lookups.prefetchReceipts(ctx, selectPayouts(payouts, (*privatePayout).needsLookup))()
+	c.signer.approvers.openInquiries(ctx, payouts)
+	var finishResolutions []func()
 	hasSent := false
-	for round := 0; round < maxPayoutRounds && slices.ContainsFunc(payouts, (*privatePayout).isUnanswered); round++ {
+	for step := 0; step < maxPayoutSteps && slices.ContainsFunc(payouts, (*privatePayout).isUnanswered); step++ {
+		c.signer.approvers.receiveAnswers(ctx, payouts, time.Time{})
 		ready, unchecked := selectPayoutRound(payouts)
+		if step > 0 && len(unchecked) > 0 {
+			// Their lookups began with the call, so these payouts can share the next round with the ready ones.
+			ready = nil
+		}
 		checks := startLookups(ctx, unchecked, c.checkPayout)
 		if len(ready) > 0 {
-			signed, err := c.signer.signPrivate(ctx, ready)
-			if err != nil && !hasSent {
+			if err := c.signer.signRound(ctx, ready, !hasSent); err != nil {
 				checks.stopLookups()
 				return err
 			}
-			setResults(ready, signed, err, "the attempt")
 			if !hasSent {
 				c.recordLatency(len(ready))
 			}
 			hasSent = true
-			c.resolveConflicts(ctx, ready, secrets, len(payouts))
+			conflicting := selectPayouts(ready, (*privatePayout).hasConflict)
+			if len(conflicting) > 0 || len(ready) < len(payouts) {
+				c.lookups.recordResults(ready)
+			}
+			if len(conflicting) > 0 {
+				finishResolutions = append(finishResolutions, c.startResolution(ctx, conflicting, secrets, len(payouts)))
+			}
 		}
 		checks.waitForLookups(hasSent)
+	}
+	for _, finishResolution := range finishResolutions {
+		finishResolution()
 	}
 	for _, p := range selectPayouts(payouts, (*privatePayout).isUnanswered) {
 		p.result.Err = client.Errorf(client.CodeUnavailable, "the payout depends on too many others of this call; retry it without those that have a final result")
@@ -147,6 +170,7 @@ func (c *call) signPayouts(payouts []*privatePayout, secrets []config.BlindingSe
 }
 
 // selectPayoutRound returns the payouts to send and those to check. It fails a payout that could overtake an undecided one with its ID.
+// A payout with an unsettled inquiry may be sent again with an approval, so a later one with its ID waits for its result.
 func selectPayoutRound(payouts []*privatePayout) (ready, unchecked []*privatePayout) {
 	order := requestOrder{}
 	for _, p := range payouts {
@@ -160,6 +184,9 @@ func selectPayoutRound(payouts []*privatePayout) (ready, unchecked []*privatePay
 			order.raiseState(p.RequestID, idAwaited)
 		case state != idAwaited:
 			ready = append(ready, p)
+			if !p.inquiry.isSettled() {
+				order.raiseState(p.RequestID, idAwaited)
+			}
 		}
 	}
 	if len(unchecked) == 0 {
@@ -200,12 +227,13 @@ func (c *call) checkPayout(ctx context.Context, p *privatePayout) {
 	if p.objection == nil || !p.isUnanswered() {
 		return
 	}
-	_, err := c.signer.GetReceipt(ctx, p.RequestID)
+	_, err := c.signer.restrictLookup(c.lookups.getReceipt(ctx, p.RequestID))
 	switch problem := client.AsError(err); {
 	case err == nil, problem.Code == client.CodeArchived:
 		if p.first.Err != nil && p.first.Err.Code == client.CodeNotFound {
-			// Another call has logged both payouts since the first lookup.
-			p.first = client.Result{}
+			// Another call may have logged both payouts since the first lookup.
+			first, err := c.signer.GetReceipt(ctx, p.replacesID)
+			p.first = client.Result{Receipt: first, Err: client.AsError(err)}
 			_ = c.checkReplacement(ctx, p)
 		}
 	case problem.Code == client.CodeNotFound:
@@ -221,7 +249,7 @@ func (c *call) checkPayout(ctx context.Context, p *privatePayout) {
 // that is logged but unreadable. One that is not logged could be by the time that they see p, and they compare only its key.
 func (c *call) checkReplacement(ctx context.Context, p *privatePayout) error {
 	if p.first == (client.Result{}) {
-		first, err := c.signer.GetReceipt(ctx, p.replacesID)
+		first, err := c.signer.restrictLookup(c.lookups.getReceipt(ctx, p.replacesID))
 		p.first = client.Result{Receipt: first, Err: client.AsError(err)}
 	}
 	switch problem := p.first.Err; {

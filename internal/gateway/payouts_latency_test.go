@@ -2,12 +2,15 @@ package gateway
 
 import (
 	"context"
-	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/gateway/tokens"
+	"github.com/purlane/custody/internal/platform/httpauth"
+	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/suite"
 )
@@ -22,27 +25,82 @@ func (s *slowSigner) SignBatch(ctx context.Context, requests []client.Request) (
 	return s.logSigner.SignBatch(ctx, requests)
 }
 
+// GetReceipt reads the log before the payouts that are sent at the same time reach it, and returns after their results.
 func (s *slowSigner) GetReceipt(ctx context.Context, requestID string) (*receipt.Receipt, error) {
-	time.Sleep(slowRoundDuration)
-	return s.logSigner.GetReceipt(ctx, requestID)
+	signed, err := s.logSigner.GetReceipt(ctx, requestID)
+	if sleepErr := wait.SleepFor(ctx, slowRoundDuration+time.Millisecond); sleepErr != nil {
+		return nil, sleepErr
+	}
+	return signed, err
 }
 
 func TestMixedBatchKeepsPromisedLatency(t *testing.T) {
+	const bank = "BANKDEFF"
+	conflict, replacement := formatPayout("logged", "12.5", "99"), formatReplacement("b", "logged", bank)
+	for name, c := range map[string]struct {
+		payouts       []string
+		expectedCodes string
+	}{
+		"conflict and replacement":      {[]string{formatPayout("a"), conflict, replacement}, "ok request_id_conflict ok"},
+		"first payout is in the call":   {[]string{formatPayout("a"), formatReplacement("b", "a", bank), conflict}, "ok ok request_id_conflict"},
+		"replacement conflicts":         {[]string{formatPayout("a"), formatReplacement("other", "a", bank)}, "ok request_id_conflict"},
+		"replacements conflict":         {[]string{replacement, formatReplacement("b", "other", bank)}, "ok request_id_conflict"},
+		"logged replacement is invalid": {[]string{formatReplacement("other", "logged", "OTHRDEFF")}, "request_id_conflict"},
+		"invalid replacement":           {[]string{formatPayout("a"), formatReplacement("b", "a", "OTHRDEFF"), replacement}, "ok invalid_request ok"},
+		"expired conflict":              {[]string{formatExpired("logged", bank), replacement}, "request_id_conflict ok"},
+		"expired repetition":            {[]string{formatPayout("a"), formatExpired("a", bank)}, "ok request_id_conflict"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			suite.IsolatePools(t)
+			synctest.Test(t, func(t *testing.T) {
+				handler := newPayoutHandler(&slowSigner{logSigner{messages: map[string][]byte{}}}, firstSecret)
+				servePayouts(handler, formatPayout("logged"), formatPayout("other"))
+				startedAt := time.Now()
+				codes := servePayouts(handler, c.payouts...)
+				if duration := time.Since(startedAt); codes != c.expectedCodes || duration >= 2*time.Second {
+					t.Errorf("codes are %s after %s, expected %s within 2s", codes, duration, c.expectedCodes)
+				}
+			})
+		})
+	}
+}
+
+func TestReplacementIsCheckedAgainstAFirstPayoutThatIsLoggedDuringTheCall(t *testing.T) {
 	suite.IsolatePools(t)
 	synctest.Test(t, func(t *testing.T) {
 		handler := newPayoutHandler(&slowSigner{logSigner{messages: map[string][]byte{}}}, firstSecret)
-		servePayouts(handler, formatPayout("logged"))
-		startedAt := time.Now()
-		replacement := formatPayout("replacement", `"reference"`, `"replaces": "logged", "reference"`)
-		codes := servePayouts(handler, formatPayout("new"), formatPayout("logged", "12.5", "99"), replacement)
-		if expected := "ok request_id_conflict ok"; codes != expected {
-			t.Fatalf("codes are %s, expected %s", codes, expected)
+		go servePayouts(handler, formatPayout("a", "BANKDEFF", "OTHRDEFF"))
+		time.Sleep(slowRoundDuration / 2)
+		codes := servePayouts(handler, formatPayout("a"), formatReplacement("b", "a", "BANKDEFF"), formatReplacement("c", "a", "OTHRDEFF"))
+		if expected := "request_id_conflict invalid_request ok"; codes != expected {
+			t.Errorf("codes are %s, expected %s", codes, expected)
 		}
-		suite.ExpectFailure(t, suite.KnownBug{Name: "mixed-batches-wait-in-series"}, func() error {
-			if duration := time.Since(startedAt); duration >= 2*time.Second {
-				return fmt.Errorf("the batch took %s, the promise is under 2 s", duration)
-			}
-			return nil
-		})
 	})
+}
+
+// roundCountingSigner counts the calls of SignBatch.
+type roundCountingSigner struct {
+	dailyTotalSigner
+	roundCount int
+}
+
+func (s *roundCountingSigner) SignBatch(ctx context.Context, requests []client.Request) ([]client.Result, error) {
+	s.roundCount++
+	return s.dailyTotalSigner.SignBatch(ctx, requests)
+}
+
+func TestApprovalsAddNoRoundToAMixedBatch(t *testing.T) {
+	signer := &roundCountingSigner{dailyTotalSigner: dailyTotalSigner{logSigner{messages: map[string][]byte{}}}}
+	handler := newPayoutHandler(signer, firstSecret)
+	handler.callers.approvers, _ = startServices(t, 1, time.Hour, serviceApproves)
+	handler.callers.approvers.sequenceWait = time.Hour
+	handler.callers.setTokens(tokens.Set{httpauth.HashToken(testToken): {Name: tokens.DefaultName}})
+	// Each amount is below ask_above, and exceeds the daily total.
+	payouts := []string{formatPayout("a"), formatReplacement("b", "a", "BANKDEFF"), formatPayout("c"), formatPayout("d"), formatPayout("d"), formatPayout("d", "Jos", "Ren")}
+	for i := range payouts {
+		payouts[i] = strings.Replace(payouts[i], "12.5", "0.5", 1)
+	}
+	if codes, expected := servePayouts(handler, payouts...), "ok ok ok ok ok request_id_conflict"; codes != expected || signer.roundCount != 2 {
+		t.Errorf("codes are %s after %d rounds, expected %s after 2", codes, signer.roundCount, expected)
+	}
 }

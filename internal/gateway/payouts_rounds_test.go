@@ -24,6 +24,14 @@ func formatExpired(requestID, bank string) string {
 	return formatPayout(requestID, `"reference": ""`, `"pay_by": "2020-01-01"`, "BANKDEFF", bank)
 }
 
+// formatOldPayouts returns payouts with the IDs old0, old1 and so on. A call looks each ID up only once.
+func formatOldPayouts(payoutCount int) (payouts []string) {
+	for i := range payoutCount {
+		payouts = append(payouts, formatPayout(fmt.Sprint("old", i)))
+	}
+	return payouts
+}
+
 // servePayouts uses no socket, so it works in virtual time.
 func servePayouts(handler *Handler, payouts ...string) (codes string) {
 	request, recorder := httptest.NewRequest(http.MethodPost, "/v1/payouts", strings.NewReader(wrapPayouts(payouts...))), httptest.NewRecorder()
@@ -88,7 +96,7 @@ func TestLookupThatWaitsFailsOnlyItsPayout(t *testing.T) {
 	waiting := formatReplacement("b", "old", "BANKDEFF")
 	manyReplacements := make([]string, 3*maxConcurrentLookups)
 	for i := range manyReplacements {
-		manyReplacements[i] = formatReplacement(fmt.Sprint(i), "old", "BANKDEFF")
+		manyReplacements[i] = formatReplacement(fmt.Sprint(i), fmt.Sprint("old", i), "BANKDEFF")
 	}
 	for name, c := range map[string]struct {
 		archiveDelay, maxDuration time.Duration
@@ -100,6 +108,7 @@ func TestLookupThatWaitsFailsOnlyItsPayout(t *testing.T) {
 		"expired retry":       {time.Hour, promisedLatency, []string{formatExpired("old", "BANKDEFF"), formatPayout("c")}, "unavailable ok"},
 		"conflict":            {time.Hour, promisedLatency, []string{formatPayout("old", "12.5", "1"), formatPayout("c")}, "unavailable ok"},
 		"same ID":             {time.Hour, promisedLatency, []string{waiting, formatPayout("b"), formatPayout("c")}, "unavailable unavailable ok"},
+		"archived retry":      {time.Hour, time.Millisecond, []string{formatReplacement("old-retry", "recent", "BANKDEFF")}, "ok"},
 		"alone":               {5 * time.Second, client.CallTimeout, []string{waiting}, "ok"},
 		"steady progress":     {time.Second, client.CallTimeout, append(manyReplacements, formatPayout("c")), strings.Repeat("ok ", len(manyReplacements)) + "ok"},
 	} {
@@ -107,7 +116,7 @@ func TestLookupThatWaitsFailsOnlyItsPayout(t *testing.T) {
 			suite.IsolatePools(t)
 			synctest.Test(t, func(t *testing.T) {
 				handler := newPayoutHandler(&archiveSigner{logSigner{messages: map[string][]byte{}}, c.archiveDelay}, firstSecret)
-				servePayouts(handler, formatPayout("old"), formatPayout("recent"))
+				servePayouts(handler, append(formatOldPayouts(len(manyReplacements)), formatPayout("old"), formatPayout("recent"))...)
 				startedAt := time.Now()
 				if codes := servePayouts(handler, c.payouts...); codes != c.expectedCodes || time.Since(startedAt) >= c.maxDuration {
 					t.Errorf("codes are %.100s after %s, expected %.100s within %s", codes, time.Since(startedAt), c.expectedCodes, c.maxDuration)
@@ -123,10 +132,10 @@ func TestEachRetryOfSlowLookupsMakesProgress(t *testing.T) {
 	suite.IsolatePools(t)
 	synctest.Test(t, func(t *testing.T) {
 		handler := newPayoutHandler(&archiveSigner{logSigner{messages: map[string][]byte{}}, archiveDelay}, firstSecret)
-		servePayouts(handler, formatPayout("old"))
+		servePayouts(handler, formatOldPayouts(payoutCount)...)
 		payouts := make([]string, payoutCount)
 		for i := range payouts {
-			payouts[i] = formatReplacement(fmt.Sprint(i), "old", "BANKDEFF")
+			payouts[i] = formatReplacement(fmt.Sprint(i), fmt.Sprint("old", i), "BANKDEFF")
 		}
 		for range maxAttemptCount {
 			codes := strings.Fields(servePayouts(handler, payouts...))

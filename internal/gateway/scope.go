@@ -73,7 +73,7 @@ func (s *scopedSigner) Sign(ctx context.Context, request client.Request) (*recei
 		signed, err := s.unscoped.Sign(ctx, request)
 		return signed, s.redactConflict(err)
 	}
-	results, err := s.redactConflicts(s.approvers.signBatch(ctx, s.unscoped, []client.Request{request}, nil))
+	results, err := s.redactConflicts(s.approvers.signBatch(ctx, s.unscoped, []client.Request{request}))
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +82,7 @@ func (s *scopedSigner) Sign(ctx context.Context, request client.Request) (*recei
 
 func (s *scopedSigner) SignBatch(ctx context.Context, requests []client.Request) ([]client.Result, error) {
 	signPermitted := func(ctx context.Context, permitted []client.Request) ([]client.Result, error) {
-		return s.approvers.signBatch(ctx, s.unscoped, permitted, nil)
+		return s.approvers.signBatch(ctx, s.unscoped, permitted)
 	}
 	if !s.token.IsRestricted() {
 		return signPermitted(ctx, requests)
@@ -92,9 +92,15 @@ func (s *scopedSigner) SignBatch(ctx context.Context, requests []client.Request)
 	}))
 }
 
-// signPrivate is SignBatch, but lets approval services see the instructions. Each payout must have passed checkRequest.
-func (s *scopedSigner) signPrivate(ctx context.Context, payouts []*privatePayout) ([]client.Result, error) {
-	return s.redactConflicts(s.approvers.signBatch(ctx, s.unscoped, listRequests(payouts), payouts))
+// signRound is approverTable.signRound. Each payout must have passed checkRequest.
+func (s *scopedSigner) signRound(ctx context.Context, payouts []*privatePayout, isFirst bool) error {
+	err := s.approvers.signRound(ctx, s.unscoped, payouts, isFirst)
+	for _, p := range payouts {
+		if p.result.Err != nil {
+			p.result.Err = client.AsError(s.redactConflict(p.result.Err))
+		}
+	}
+	return err
 }
 
 func (s *scopedSigner) redactConflicts(results []client.Result, err error) ([]client.Result, error) {
@@ -143,9 +149,13 @@ func (s *scopedSigner) GetReceipt(ctx context.Context, requestID string) (*recei
 	if problem := s.refuseRequest(s.token.CheckRequestID("request_id", requestID)); problem != nil {
 		return nil, problem
 	}
-	signed, err := s.unscoped.GetReceipt(ctx, requestID)
+	return s.restrictLookup(s.unscoped.GetReceipt(ctx, requestID))
+}
+
+// restrictLookup applies the scope to the return values of an unscoped GetReceipt, whose request ID is within the scope.
+func (s *scopedSigner) restrictLookup(signed *receipt.Receipt, err error) (*receipt.Receipt, error) {
 	if err == nil && s.token.CheckKey(signed.KeyID) != nil {
-		return nil, s.refuseRequest(fmt.Errorf("request_id %q is logged with a key that token %q may not use", requestID, s.token.Name))
+		return nil, s.refuseRequest(fmt.Errorf("request_id %q is logged with a key that token %q may not use", signed.RequestID, s.token.Name))
 	}
 	return signed, s.redactConflict(err)
 }
