@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -115,13 +116,32 @@ func TestCreationWaitsForTheRoot(t *testing.T) {
 	c.requireKey(testPrefix+"a", KeyResult{key, AsError(err)})
 }
 
-func TestCreationWithoutARootEndsAsUnavailable(t *testing.T) {
+func TestCreationWithoutARootEndsAsUnknownKey(t *testing.T) {
 	c := startClusterWithTimeout(t, 2500*time.Millisecond)
 	c.setRules(protocol.AllParties, protocol.BlockVersion5)
 	c.mutex.Lock()
 	c.pendingRootCount = math.MaxInt
 	c.mutex.Unlock()
 	_, err := c.client.CreateKey(t.Context(), testPrefix+"a")
+	requireCode(t, AsError(err), CodeUnknownKey)
+}
+
+// The repetition creates the key, so the first refusal would be false.
+func TestUndecidedRepetitionOfACreationIsNotRefused(t *testing.T) {
+	c := startClusterWithNamespace(t)
+	c.mutex.Lock()
+	c.pendingRootCount = 1
+	c.mutex.Unlock()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	c.setBehavior(protocol.AllParties, func(response *wire.ClientResponse) bool {
+		isCreated := response.GetOutcome() != nil && len(response.GetOutcome().Refusals) == 0
+		if isCreated {
+			cancel()
+		}
+		return !isCreated
+	})
+	_, err := c.client.CreateKey(ctx, testPrefix+"a")
 	requireCode(t, AsError(err), CodeUnavailable)
 }
 
@@ -133,7 +153,7 @@ func TestKeyWithoutARootDelaysOtherResultsOnlyBriefly(t *testing.T) {
 	c.mutex.Unlock()
 	results := assert.RequireValue(c.client.CreateKeys(t.Context(), []string{"outside", testPrefix + "a"}))
 	requireCode(t, results[0].Err, CodeForbidden)
-	requireCode(t, results[1].Err, CodeUnavailable)
+	requireCode(t, results[1].Err, CodeUnknownKey)
 	if count := c.countEnvelopes(); count > 5 {
 		t.Errorf("the parties got %d envelopes, expected at most the 5 of one second", count)
 	}

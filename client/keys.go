@@ -30,7 +30,8 @@ func (c *Client) CreateKey(ctx context.Context, keyID string) (*receipt.Key, err
 // with them. A key that exists keeps its entry, so any call is safe to repeat.
 //
 // An ID outside those namespaces has CodeForbidden, and a new one in a full namespace has
-// CodeLimitExceeded. An error, which is an *Error, means that the call sent nothing.
+// CodeLimitExceeded. One whose namespace still lacks its root has CodeUnknownKey, and can be repeated later.
+// An error, which is an *Error, means that the call sent nothing.
 func (c *Client) CreateKeys(ctx context.Context, keyIDs []string) ([]KeyResult, error) {
 	if err := checkBatchSize("key_ids", len(keyIDs)); err != nil {
 		return nil, err

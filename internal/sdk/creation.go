@@ -22,12 +22,13 @@ var errRulesNotActive = &RefusalError{
 }
 
 // CreateKeys is RunCall for the activation of derived keys. A result has Key in place of Receipt.
-// It repeats the requests whose namespace still lacks its root: for the timeout of one call if
-// all do, and otherwise only for the short wait.
+// It repeats the requests whose namespace still lacks its root: for as long as a repetition has the time to
+// finish if all do, and otherwise only for the short wait. Their result is then the parties' refusal.
 func (e *Engine) CreateKeys(ctx context.Context, keyIDs []string) ([]Result, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer time.AfterFunc(e.config.CallTimeout, func() { cancel(e.describeTimeout()) }).Stop()
+	sendDeadline := e.computeSendDeadline(ctx, time.Now())
 	results := make([]Result, len(keyIDs))
 	if isActive, err := e.waitForRules(ctx, time.Now()); err != nil {
 		return nil, err
@@ -52,7 +53,8 @@ func (e *Engine) CreateKeys(ctx context.Context, keyIDs []string) ([]Result, err
 		}
 		open = recordKeyResults(results, open, answers)
 		hasDelayedOthers := len(open) < len(keyIDs) && time.Since(startedAt) >= e.getShortWait()
-		if len(open) == 0 || hasDelayedOthers || wait.SleepFor(ctx, health.RetryInterval) != nil {
+		isLate := time.Until(sendDeadline) < health.RetryInterval
+		if len(open) == 0 || hasDelayedOthers || isLate || wait.SleepFor(ctx, health.RetryInterval) != nil {
 			break
 		}
 	}
@@ -60,17 +62,20 @@ func (e *Engine) CreateKeys(ctx context.Context, keyIDs []string) ([]Result, err
 }
 
 // recordKeyResults stores answers[i] at positions[i], and returns the positions that wait for a root.
-// An undecided repetition keeps the earlier error, which names the cause.
+// A repetition that was not sent leaves the earlier refusal. One that is undecided replaces it, because its envelope can still create the key.
 func recordKeyResults(results []Result, positions []int, answers []Result) (pending []int) {
 	for i, answer := range answers {
-		if !answer.isDecided() && results[positions[i]].Err != nil {
-			continue
+		result := &results[positions[i]]
+		switch {
+		case answer.isDecided() || result.Err == nil:
+			*result = answer
+		case !errors.Is(answer.Err, ErrNotSent):
+			// The text keeps the cause. The refusal is not wrapped, since callers would find it.
+			result.Err = errors.New(result.Err.Error())
 		}
 		if refusal, isRefusal := errors.AsType[*RefusalError](answer.Err); isRefusal && refusal.Cause == wire.Refusal_CAUSE_ROOT_PENDING {
-			// Unlike the refusal's code, an ordinary error tells the caller to retry.
-			answer.Err, pending = errors.New(refusal.Detail), append(pending, positions[i])
+			pending = append(pending, positions[i])
 		}
-		results[positions[i]] = answer
 	}
 	return pending
 }

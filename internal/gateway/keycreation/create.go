@@ -77,7 +77,12 @@ func Run(ctx context.Context, options Options, list *List, visit func(keyID stri
 	return context.Cause(ctx)
 }
 
-// createBatch repeats the call for the keys whose results are retryable. A busy cluster takes only the first
+// isTemporary includes unknown_key, which a creation gets only while its namespace lacks its root.
+func isTemporary(problem *client.Error) bool {
+	return problem.IsRetryable() || problem.Code == client.CodeUnknownKey
+}
+
+// createBatch repeats the call for the keys whose results are temporary. A busy cluster takes only the first
 // keys of a call, so the timeout starts again with each answer.
 func (o *Options) createBatch(ctx context.Context, keyIDs []string) ([]client.KeyResult, error) {
 	backoff := wait.Backoff{Min: 100 * time.Millisecond, Max: 4 * time.Second}
@@ -92,7 +97,7 @@ func (o *Options) createBatch(ctx context.Context, keyIDs []string) ([]client.Ke
 			openIDs, openIndexes = nil, nil
 			for i, index := range sentIndexes {
 				results[index] = answers[i]
-				if answers[i].Err != nil && answers[i].Err.IsRetryable() {
+				if answers[i].Err != nil && isTemporary(answers[i].Err) {
 					err, openIDs, openIndexes = answers[i].Err, append(openIDs, keyIDs[index]), append(openIndexes, index)
 				}
 			}
@@ -103,7 +108,7 @@ func (o *Options) createBatch(ctx context.Context, keyIDs []string) ([]client.Ke
 		if err == nil {
 			return results, o.verifyKeys(results)
 		}
-		if !client.AsError(err).IsRetryable() || time.Now().After(deadline) || wait.SleepFor(ctx, max(backoff.NextDelay(), gatewayclient.GetRetryAfter(err))) != nil {
+		if !isTemporary(client.AsError(err)) || time.Now().After(deadline) || wait.SleepFor(ctx, max(backoff.NextDelay(), gatewayclient.GetRetryAfter(err))) != nil {
 			return nil, fmt.Errorf("create the %d keys from %q on: %w", len(keyIDs), keyIDs[0], err)
 		}
 	}

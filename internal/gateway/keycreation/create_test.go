@@ -52,7 +52,7 @@ func TestEveryKeyIsVisitedInOrderInSpiteOfRetryableErrors(t *testing.T) {
 		var drawCount atomic.Int64
 		creator := fakeCreator{func() *client.Error {
 			if count := drawCount.Add(1); count < 3 || count%7000 == 0 && count < 50000 {
-				return client.Errorf(client.CodeUnavailable, "no answer")
+				return client.Errorf([]client.Code{client.CodeUnavailable, client.CodeUnknownKey}[count/7000%2], "no answer, or no root")
 			}
 			return nil
 		}}
