@@ -82,6 +82,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [A history hash that a successor can verify](bank-history-hash.md)
 - [Which payout a return means](bank-returns.md)
 - [Stopping a payout of an unbooked batch](bank-stopped-payouts.md)
+- [What the gateway's limiter measures](gateway-limiter.md)
 - [Sending a gateway call in rounds](gateway-rounds.md)
 - [Retries and timeouts of the Python and TypeScript clients](client-retries.md)
 - [Large calls and full mempools](large-calls-and-full-mempools.md)

@@ -40,3 +40,18 @@ The figures are peak resident memory in single runs, without a cgroup limit.
 | 18,900 HTTP/1.1 connections with TLS, messages of 16 KiB | 1,330 MiB | 1,791 MiB | 8,864 of 91,777 |
 
 A tester had measured 5.8 GB for 18,900 such connections as in the first row. The last column mixes closed connections with the callers' own timeouts on saturated cores, which were not counted apart.
+
+## Under a cap
+
+These single runs had a cluster, a gateway and its callers on five cores. The cap was `ulimit -d`, since no cgroup of our own was available. All but the first had 18,500 idle HTTP/2 connections, and all but the first and the last a stall.
+
+| Callers | Peak resident memory | Under `ulimit -d` of 2 GiB |
+|---|--:|---|
+| 9,000 connections, one batch of 40 payouts on each | 1,719 MiB | survived |
+| 480 with batches of 380 expired payouts | 1,739 MiB | survived |
+| 480 with batches of 380 replacements | 1,746 MiB | survived |
+| 16 with bodies of 61 MB | 1,789 MiB, without the cap | out of memory |
+| 30 with batches of 15,000 unknown keys | 1,771 MiB, without the cap | out of memory |
+| 12 with 11,200 payouts that conflict with messages of 16 KiB | not measured | out of memory |
+
+That cap counts all writable mappings, which reached 2,160 MiB. They include the ballast of 128 MiB, which is never touched, and the pages that the runtime has returned. So it is stricter than a limit on resident memory.

@@ -23,3 +23,17 @@ Lookups end after 1.5 s without progress, but only if another payout of the call
 
 A response holds the whole batch, so sending the other payouts first does not help while an approval service hangs. A circuit breaker that refuses at once would need a probe, and would refuse a payout after the service has returned.
 Instead the gateway keeps asking, and waits for only 0.25 s after a timeout. The first answer restores the full wait. In the tester's script, the p99 of payouts that need no approval is now 0.42 s, where it was 3.5 s. The clients' own changes may have a part in that.
+
+## Two rounds
+
+Rounds were barriers, and a lookup began only when its result was needed. A [mixed batch](bugs/mixed-batches-wait-in-series.md) thus took four rounds, and more beside an approval service, whose repetitions were nested in each round.
+
+- The call begins the lookups of each replacement's own ID and of its first payout at once, for up to 512 payouts. It never waits for one that it turns out not to need.
+- One cache for each call holds those results and the receipts of its rounds. So a conflict with an earlier payout of the call needs no lookup.
+- Conflicts are resolved on copies, beside the next round.
+- A repetition with an approval is part of the next round. The services are asked in advance about each payout that waits or that another waits for. Once all have answered, a later request with its ID can share its round.
+
+A replacement is still sent only after it was compared with a receipt, or if the log has its first payout unreadably. Every cached result except `not_found` is permanent.
+The two lookups of a refusal used to be in series. In parallel, both absences were true at the earlier of their two times, which is within the call. A `not_found` is discarded once a round has shown an entry for that ID.
+
+Not built: asking the services about every payout in advance, which would log a refusal for each small payout to a new account, and an event loop without rounds, which scans 15,000 payouts for each result.

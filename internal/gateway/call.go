@@ -20,8 +20,6 @@ const (
 	maxBodySize = 64 << 20
 	// maxDiscardSize bounds what is read of a body after an error.
 	maxDiscardSize = 2 * maxBodySize
-	// maxSmallCallSize is the number of requests up to which only a stall makes a call take seconds.
-	maxSmallCallSize = 100
 )
 
 var errBodyTooLarge = client.Errorf(client.CodeTooLarge, "body has more than %d bytes", maxBodySize)
@@ -145,15 +143,7 @@ func (c *call) renewSigner() *client.Error {
 	return signer.refuseRequest(signer.token.CheckRoutes(c.group))
 }
 
-// recordLatency must be called when the signer has answered requestCount requests.
-func (c *call) recordLatency(requestCount int) {
-	limiter := findLimiter(c.request)
-	if limiter != nil && requestCount <= maxSmallCallSize && c.request.Context().Err() == nil {
-		limiter.RecordLatency(time.Since(c.admittedAt))
-	}
-}
-
-// setRetryDelay leaves the default for HTTP/2, whose attempts are shed at almost no cost.
+// setRetryDelay leaves the default for HTTP/2. The admission stage sheds those attempts, and paces their retries.
 func (c *call) setRetryDelay(problem *client.Error) {
 	if limiter := findLimiter(c.request); limiter != nil && c.request.ProtoMajor == 1 && problem.IsRetryable() {
 		c.writer.Header().Set("Retry-After", strconv.Itoa(int(limiter.SelectRetryDelay().Seconds())))

@@ -302,6 +302,32 @@ func TestHTTP1CallWithoutPermitIsRefusedAndKeepsItsConnection(t *testing.T) {
 	})
 }
 
+// A gateway that lacks CPU time answers slowly, as one does after a stall of the cluster.
+func TestSlowAnswerLetsNoLaterCallWaitLonger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := admission.NewLimiter()
+		handler := NewHandler(echoSigner{onCall: func() { time.Sleep(3 * time.Second) }}, testToken, nil)
+		sendCall := func() int {
+			request := httptest.NewRequestWithContext(context.WithValue(t.Context(), limiterKey{}, limiter), http.MethodPost, "/v1/sign", strings.NewReader(validRequest))
+			request.Header.Set("Authorization", "Bearer "+testToken)
+			recorder := httptest.NewRecorder()
+			handler.ServeHTTP(recorder, request)
+			return recorder.Code
+		}
+		limiter.RecordSuccess(1, 0)
+		// Most successes return their permit, so a few calls run before one finds none.
+		for successCount := 0; ; successCount++ {
+			startedAt := time.Now()
+			if status := sendCall(); status != http.StatusOK {
+				if waited := time.Since(startedAt); status != http.StatusTooManyRequests || waited != admission.RefusalAge || successCount == 0 {
+					t.Errorf("got status %d after %s and %d slow answers, expected 429 after %s", status, waited, successCount, admission.RefusalAge)
+				}
+				return
+			}
+		}
+	})
+}
+
 func TestBatchIsRefusedWhileTheLastOneLacksItsPermits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const requestCount = 100

@@ -176,9 +176,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
 	}
-	if limiter := findLimiter(r); limiter != nil && r.Context().Err() != nil {
-		limiter.RecordAbandonment(time.Since(startedAt))
-	} else if limiter != nil && code == codeOK {
+	if limiter := findLimiter(r); limiter != nil && code == codeOK && r.Context().Err() == nil {
 		limiter.RecordSuccess(c.requestCount, time.Since(c.admittedAt))
 	}
 	h.callSeconds.WithLabelValues(matched.name, code).Observe(time.Since(startedAt).Seconds())
@@ -304,7 +302,6 @@ func (h *Handler) serveSign(c *call) error {
 	if err != nil {
 		return err
 	}
-	c.recordLatency(1)
 	writeReceipt(c.startResponse(), signed)
 	return nil
 }
@@ -323,7 +320,6 @@ func (h *Handler) serveSignBatch(c *call) error {
 		if err != nil {
 			return err
 		}
-		c.recordLatency(len(requests))
 		for position := range results {
 			if results[position].Err == nil {
 				results[position], signed = signed[0], signed[1:]

@@ -8,8 +8,12 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
-// maxPrefetchedPayouts bounds the lookups that a call may not need. A larger call can take a further round.
-const maxPrefetchedPayouts = maxConcurrentLookups / 4
+const (
+	// maxPrefetchedPayouts bounds the lookups that a call may not need. A larger call can take a further round.
+	maxPrefetchedPayouts = maxConcurrentLookups / 4
+	// includedMessageSize is the part of resultSize that is for the message of a lookup's receipt.
+	includedMessageSize = 1 << 10
+)
 
 // lookupCache holds what one call has learned about request IDs, so that it can look an ID up before it needs
 // the result, and does so only once. It applies no scope, and is safe for concurrent use.
@@ -18,6 +22,8 @@ const maxPrefetchedPayouts = maxConcurrentLookups / 4
 // all that a lookup promises, and it is not used once the call has seen that the log has the ID.
 type lookupCache struct {
 	signer Signer
+	// memory is charged for the large messages that the cache retains.
+	memory *reservation
 
 	mutex   sync.Mutex // guards the fields below
 	entries map[string]*lookupEntry
@@ -33,8 +39,8 @@ type lookupEntry struct {
 	followsTaking bool
 }
 
-func newLookupCache(signer Signer) *lookupCache {
-	return &lookupCache{signer: signer, entries: map[string]*lookupEntry{}, isTaken: map[string]bool{}}
+func newLookupCache(signer Signer, memory *reservation) *lookupCache {
+	return &lookupCache{signer: signer, memory: memory, entries: map[string]*lookupEntry{}, isTaken: map[string]bool{}}
 }
 
 // prefetchReceipts starts the lookups that a check of payouts can need, and those for the conflicts that they can then get.
@@ -73,7 +79,7 @@ func (l *lookupCache) getReceipt(ctx context.Context, requestID string) (*receip
 	for {
 		entry, isNew := l.findEntry(requestID)
 		if isNew {
-			signed, err := l.signer.GetReceipt(ctx, requestID)
+			signed, err := l.fetchReceipt(ctx, requestID)
 			entry.result = client.Result{Receipt: signed, Err: client.AsError(err)}
 			close(entry.ended)
 			return signed, err
@@ -89,6 +95,17 @@ func (l *lookupCache) getReceipt(ctx context.Context, requestID string) (*receip
 			return entry.result.Unpack()
 		}
 	}
+}
+
+func (l *lookupCache) fetchReceipt(ctx context.Context, requestID string) (*receipt.Receipt, error) {
+	signed, err := l.signer.GetReceipt(ctx, requestID)
+	if err == nil && len(signed.Message) > includedMessageSize {
+		err = l.memory.reserveBytes(int64(len(signed.Message)))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return signed, nil
 }
 
 // findEntry returns the entry of requestID. If isNew is set, the caller must end it.

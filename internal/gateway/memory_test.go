@@ -66,7 +66,7 @@ func TestLargeCallsLeaveMemoryForSmallOnes(t *testing.T) {
 	for err := error(nil); err == nil; {
 		err = large.reserveBytes(callSize)
 	}
-	assert.RequireNoError(t, (&reservation{budget: budget}).reserveBytes(callSize+maxSmallCallSize*resultSize))
+	assert.RequireNoError(t, (&reservation{budget: budget}).reserveBytes(callSize+100*resultSize))
 }
 
 // hookReader calls hook at each read, and is empty.

@@ -146,7 +146,8 @@ paths:
       summary: Create up to 15,000 keys in the submitter's namespaces
       description: >-
         A key that exists keeps its entry, so any call is safe to repeat. An ID outside those
-        namespaces is forbidden, and a new one in a full namespace is limit_exceeded.
+        namespaces is forbidden, and a new one in a full namespace is limit_exceeded. While the
+        root key of its namespace is in generation, an ID is unknown_key, and can be repeated later.
       requestBody:
         required: true
         content:

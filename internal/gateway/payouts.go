@@ -128,7 +128,7 @@ func newRetryResult(action string, cause error) client.Result {
 func (c *call) signPayouts(payouts []*privatePayout, secrets []config.BlindingSecret) error {
 	ctx, cancel := context.WithTimeout(c.request.Context(), client.CallTimeout)
 	defer cancel()
-	c.lookups = newLookupCache(c.signer.unscoped)
+	c.lookups = newLookupCache(c.signer.unscoped, &c.reservation)
 	defer c.lookups.prefetchReceipts(ctx, selectPayouts(payouts, (*privatePayout).needsLookup))()
 	c.signer.approvers.openInquiries(ctx, payouts)
 	var finishResolutions []func()
@@ -145,9 +145,6 @@ func (c *call) signPayouts(payouts []*privatePayout, secrets []config.BlindingSe
 			if err := c.signer.signRound(ctx, ready, !hasSent); err != nil {
 				checks.stopLookups()
 				return err
-			}
-			if !hasSent {
-				c.recordLatency(len(ready))
 			}
 			hasSent = true
 			conflicting := selectPayouts(ready, (*privatePayout).hasConflict)
@@ -228,20 +225,12 @@ func (c *call) checkPayout(ctx context.Context, p *privatePayout) {
 		return
 	}
 	_, err := c.signer.restrictLookup(c.lookups.getReceipt(ctx, p.RequestID))
-	switch problem := client.AsError(err); {
-	case err == nil, problem.Code == client.CodeArchived:
-		if p.first.Err != nil && p.first.Err.Code == client.CodeNotFound {
-			// Another call may have logged both payouts since the first lookup.
-			first, err := c.signer.GetReceipt(ctx, p.replacesID)
-			p.first = client.Result{Receipt: first, Err: client.AsError(err)}
-			_ = c.checkReplacement(ctx, p)
-		}
-	case problem.Code == client.CodeNotFound:
-		p.result.Err = client.Errorf(client.CodeInvalidRequest, "%v", p.objection)
-	case problem.IsRetryable():
-		p.result = newRetryResult(fmt.Sprintf("%v; the lookup of an earlier attempt", p.objection), err)
-	default:
-		p.result.Err = problem
+	p.result = resolveObjection(p.objection, err)
+	if p.isUnanswered() && p.first.Err != nil && p.first.Err.Code == client.CodeNotFound {
+		// Another call may have logged both payouts since the first lookup.
+		first, err := c.signer.GetReceipt(ctx, p.replacesID)
+		p.first = client.Result{Receipt: first, Err: client.AsError(err)}
+		_ = c.checkReplacement(ctx, p)
 	}
 }
 

@@ -197,3 +197,19 @@ func TestGatewayWithoutTheLoggedSecretGivesNoFalseConflict(t *testing.T) {
 	s.checkRefusal(formatPayout("a"), client.CodeUnavailable, secondSecret.ID)
 	s.checkRefusal(formatPayout("a", "12.5", "12.6"), client.CodeRequestIDConflict, "permits no new request_id")
 }
+
+func TestMessagesThatLookupsReturnAreCharged(t *testing.T) {
+	const payoutCount = 200
+	signer, payouts := &logSigner{messages: map[string][]byte{}}, make([]string, payoutCount)
+	for i := range payouts {
+		signer.messages[fmt.Sprint(i)], payouts[i] = make([]byte, client.MaxMessageSize), formatPayout(fmt.Sprint(i))
+	}
+	handler := newPayoutHandler(signer, firstSecret)
+	// The limit has room for the call and its lookups, and for fewer than half of the messages.
+	handler.memory.limit = payoutCount*(resultSize+client.MaxMessageSize/2) + estimateLookupSize(payoutCount)
+	codes := servePayouts(handler, payouts...)
+	conflictCount, retryCount := strings.Count(codes, string(client.CodeRequestIDConflict)), strings.Count(codes, string(client.CodeUnavailable))
+	if conflictCount == 0 || conflictCount > payoutCount/2 || conflictCount+retryCount != payoutCount {
+		t.Errorf("got %d conflicts and %d retryable errors, expected 1 to %d conflicts and no other result", conflictCount, retryCount, payoutCount/2)
+	}
+}

@@ -8,6 +8,10 @@ Status: fixed. Rank 2.
 
 **Cause.** The SDK repeated such a key until the call's timeout, and the last attempt's timeout replaced the parties' reason.
 
-**Fix.** If the call has other results, it waits for the root for only 1 s. The error keeps the parties' reason. The code stays `unavailable`, and the manual now says so: a root normally follows within seconds, and clients do not repeat `unknown_key`.
+**First fix.** If the call has other results, it waits for the root for only 1 s. The code stayed `unavailable`, and the manual was changed to say so. That removed the delay, but not the broken promise.
 
-**Test.** `TestKeyWithoutARootDelaysOtherResultsOnlyBriefly`.
+**Fix.** The result is the parties' `unknown_key` whenever the last attempt that was sent has that refusal. Three parties then agree on it from finalized state, and no envelope of the call can still create the key.
+A call without other results stops repeating after 7 s, so that its last attempt has the time to finish. If that attempt stays undecided, the result is `unavailable`, because the earlier refusal may be false by then.
+`custody keys create` and `custody dev` repeat `unknown_key` for their retry timeout, as they repeated `unavailable`. Other callers see the refusal.
+
+**Tests.** `TestCreationWithoutARootEndsAsUnknownKey` and `TestKeyWithoutARootDelaysOtherResultsOnlyBriefly` expected `unavailable` before. `TestUndecidedRepetitionOfACreationIsNotRefused` catches the false refusal.

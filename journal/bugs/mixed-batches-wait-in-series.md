@@ -1,6 +1,6 @@
 # A mixed batch of `/v1/payouts` waits for several rounds in a row
 
-Status: open. Rank 2.
+Status: fixed. Rank 2.
 
 **Found by** a model that checked a record of real processes against the promises.
 
@@ -8,4 +8,8 @@ Status: open. Rank 2.
 
 **Cause.** The gateway answers a call once all its [rounds](../gateway-rounds.md) have ended. A batch with a conflict and a replacement takes four in a row. Since de5420b3, a conflict also costs a lookup, and we did not repeat the runs above.
 
-**Test.** `TestMixedBatchKeepsPromisedLatency` is an expected failure in virtual time, with 0.9 s for each round.
+**Fix.** The first round also makes every lookup that a later step may need, the second resolves conflicts while it sends, and approval services are asked in advance about payouts that others wait for.
+[The design](../gateway-rounds.md#two-rounds) has the measurements, and says why the checks are as strict as before.
+
+**Tests.** `TestMixedBatchKeepsPromisedLatency` runs eight kinds of batch in virtual time, with 0.9 s for each round. `TestApprovalsAddNoRoundToAMixedBatch` counts the rounds beside a service.
+`TestReplacementIsCheckedAgainstAFirstPayoutThatIsLoggedDuringTheCall` guards against an outdated lookup.

@@ -52,10 +52,3 @@ func TestLongAbsenceOnLimitedLinksKeepsPromisedLatency(t *testing.T) {
 	result := measureScenario(t, limited, testProfile.rate)
 	suite.ExpectFailure(t, suite.KnownBug{Name: "changing-pairs"}, func() error { return checkPromisedLatency(result) })
 }
-
-func TestSingleCallsUnderFaultsKeepPromisedLatency(t *testing.T) {
-	single := newScheduleScenario("random-pairs-fast", 15*time.Second)
-	single.faultyParties, single.usesGateway = firstLeaders, true
-	result := measureScenario(t, single, knownBugRate)
-	suite.ExpectFailure(t, suite.KnownBug{Name: "evening-single-calls", DependsOnTiming: true}, func() error { return checkPromisedLatency(result) })
-}

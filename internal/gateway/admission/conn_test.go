@@ -208,42 +208,25 @@ func TestOnlyAnExpiryShortensTheWaitOfABurst(t *testing.T) {
 		sendDelayedCall(5)
 		caller.requireFrames("HEADERS 5 429 1", "DATA 5 overloaded", "RST_STREAM 5 NO_ERROR")
 
-		time.Sleep(drainPeriod)
+		time.Sleep(overloadMemory)
 		sendDelayedCall(7)
 		server.requireFrames("HEADERS 7 GET /")
 	})
 }
 
-func TestStreamsWaitLongerOnlyWhileAStallDrains(t *testing.T) {
+func TestCallerThatLeavesShortensNoOtherWait(t *testing.T) {
 	runWithConn(t, func(t *testing.T, conn *Conn, caller, server *endpoint) {
+		const expectedWait = RefusalAge - expiryInterval
 		caller.sendHeaders(1, http.MethodGet, "/a")
 		caller.sendHeaders(3, http.MethodGet, "/b")
-		conn.options.Limiter.RecordLatency(5 * time.Second)
-		time.Sleep(3 * OverloadWait)
-		conn.options.Limiter.addPermits(2)
-		server.requireFrames("HEADERS 1 GET /a", "HEADERS 3 GET /b")
-		if waited := conn.StartCall(); waited != 3*OverloadWait {
-			t.Errorf("StartCall returned %s, expected %s", waited, 3*OverloadWait)
-		}
-		time.Sleep(drainPeriod)
-		caller.sendHeaders(5, http.MethodGet, "/c")
-		time.Sleep(RefusalAge)
-		caller.requireFrames("HEADERS 5 429 1", "DATA 5 overloaded", "RST_STREAM 5 NO_ERROR")
-	})
-}
-
-func TestTimeoutOfAWaitingStreamRestoresTheOverloadWait(t *testing.T) {
-	runWithConn(t, func(t *testing.T, conn *Conn, caller, _ *endpoint) {
-		conn.options.Limiter.RecordLatency(5 * time.Second)
-		for id := uint32(1); id <= 5; id += 2 {
-			caller.sendHeaders(id, http.MethodGet, "/")
-		}
-		time.Sleep(2 * time.Second)
-		caller.requireFrames()
-		assert.RequireNoError(t, caller.WriteRSTStream(3, http2.ErrCodeCancel))
-		synctest.Wait()
+		time.Sleep(OverloadWait + expiryInterval)
+		assert.RequireNoError(t, caller.WriteRSTStream(1, http2.ErrCodeCancel))
+		time.Sleep(expectedWait - OverloadWait - expiryInterval)
 		conn.options.Limiter.addPermits(1)
-		caller.requireFrames("HEADERS 1 429 1", "DATA 1 overloaded", "RST_STREAM 1 NO_ERROR", "HEADERS 5 429 1", "DATA 5 overloaded", "RST_STREAM 5 NO_ERROR")
+		server.requireFrames("HEADERS 3 GET /b")
+		if waited := conn.StartCall(); waited != expectedWait {
+			t.Errorf("StartCall returned %s, expected %s", waited, expectedWait)
+		}
 	})
 }
 
@@ -284,7 +267,7 @@ func TestRefusalOmitsABodyThatTheCallerCannotTake(t *testing.T) {
 }
 
 func TestRefusalConfirmsASmallerHeaderTable(t *testing.T) {
-	frames := newTestOptions().Refusal.appendFrames(nil, &stream{id: 1}, &peerState{headerTableSize: 1337}, new(sendWindow))
+	frames := newTestOptions().Refusal.appendFrames(nil, &stream{id: 1}, RefusalAge, &peerState{headerTableSize: 1337}, new(sendWindow))
 	// The integer is the example of RFC 7541, section C.1.2.
 	if expected := []byte{0x3f, 0x9a, 0x0a}; !bytes.HasPrefix(frames[frameHeaderSize:], expected) {
 		t.Errorf("header block is %x, expected the prefix %x", frames[frameHeaderSize:], expected)

@@ -17,18 +17,21 @@
 //   - The caller sends GOAWAY, or the gateway shuts down. The server reads it without a permit.
 //
 // The wait limit is 1 s, so that a burst is not refused. For 10 s after a stream has reached it, it
-// is 0.5 s. The backlog of a stall delays new streams only until it has drained, so after a stall
-// the limit is 4 s for 10 s, unless callers have recently left sooner. That additional wait is
-// deducted from the call's timeout.
+// is 0.5 s. A wait beyond 0.5 s is deducted from the call's timeout. The limit depends neither on the
+// cluster's latency nor on the timeouts of callers: a gateway that lacks CPU time cannot tell its
+// own slowness from a stall.
+//
+// Once streams have been refused for a second, their Retry-After grows, so that the retries arrive
+// at the rate at which streams start.
 //
 // # Permits
 //
 // A fixed limit on running calls would cap the throughput of a distant cluster, and refuse calls
 // during a short stall. So permits follow the CPU instead. The Limiter issues them while Go's run
 // queue is short, so that running calls take the CPU first. It also issues three for every four
-// calls that succeed, so that new calls start while a backlog takes all CPU time, and always one
-// each millisecond, so that handshakes cannot exclude all calls. When the cluster is the
-// bottleneck, the gateway has spare CPU time, and the SDK queues and refuses calls.
+// calls that succeed within 1.5 s, so that new calls start while a short backlog takes all CPU
+// time, and always one each millisecond, so that handshakes cannot exclude all calls. When the
+// cluster is the bottleneck, the gateway has spare CPU time, and the SDK queues and refuses calls.
 //
 // A batch needs a further permit for every two requests. It starts at once and takes them
 // afterwards, while the next batch waits. So an idle gateway delays no batch, and a single call

@@ -96,6 +96,7 @@ func (c *Conn) appendInput(frames []byte) {
 func (c *Conn) forwardOldest() {
 	oldest := c.waiting.getOldest()
 	c.appendInput(oldest.frames.Bytes())
+	c.options.Limiter.retries.startCount.Add(1)
 	c.lastForwardedID = oldest.id
 	c.lastWait = time.Since(c.createdAt) - oldest.openedAt
 	c.waiting.removeStream(oldest)
@@ -136,7 +137,8 @@ func (c *Conn) getRefusalAge() time.Duration {
 }
 
 func (c *Conn) sendRefusal(refused *stream) {
-	c.output.ownFrames = c.options.Refusal.appendFrames(acquireBuffer(c.output.ownFrames), refused, &c.peer, &c.output.window)
+	retryDelay := c.options.Limiter.retries.reserveRetry(time.Now())
+	c.output.ownFrames = c.options.Refusal.appendFrames(acquireBuffer(c.output.ownFrames), refused, retryDelay, &c.peer, &c.output.window)
 	c.hasOutput.Signal()
 }
 

@@ -140,7 +140,6 @@ func (c *Conn) abandonStream(queue *streamQueue, id uint32) bool {
 	if abandoned == nil {
 		return false
 	}
-	c.options.Limiter.RecordAbandonment(time.Since(c.createdAt) - abandoned.openedAt)
 	c.dropStream(queue, abandoned)
 	c.options.Abandoned.Inc()
 	return true

@@ -13,11 +13,10 @@ import (
 const (
 	// OverloadWait leaves a call that has waited so long the time to be signed within a second.
 	OverloadWait = 500 * time.Millisecond
-	// An answer after more than minStallDuration shows a stall whose callers have waited. Its backlog delays
-	// new streams only until it has drained, so for drainPeriod they may wait for drainWait.
-	minStallDuration = 2 * time.Second
-	drainPeriod      = 10 * time.Second
-	drainWait        = 4 * time.Second
+	// overloadMemory is the time after an expiry for which the wait limit is OverloadWait.
+	overloadMemory = 10 * time.Second
+	// maxQueueTime is the age at which an overloaded gateway closes a connection that it has not read.
+	maxQueueTime = RefusalAge
 	// After an HTTP/1.1 call has waited for more than minCallDelay, new connections are limited for as long.
 	minCallDelay = OverloadWait / 2
 
@@ -29,6 +28,9 @@ const (
 	permitsPerCore = 32
 	// One of decayPeriod successes yields no permit, so without spare CPU the number of running calls falls.
 	decayPeriod = 4
+	// A call that took over maxReplacedLatency yields no permit, since the next one would miss the promised 2 s behind the
+	// same backlog. If the cluster was the cause, the gateway has spare CPU, which yields permits.
+	maxReplacedLatency = 2*time.Second - OverloadWait
 	// maxPermits exceeds the number of calls that succeed at one moment.
 	maxPermits = 4096
 )
@@ -36,7 +38,7 @@ const (
 // A Limiter issues the permits with which streams pass to the server. They have two sources:
 //
 //   - Spare CPU. Calls that wait for the cluster use none, so neither latency nor a stall limits their number.
-//   - Successful calls. While the backlog of a stall takes all CPU, new calls replace those that finish.
+//   - Successful calls. While running calls take all CPU, new calls replace those that finish in time.
 //
 // All connections of a process share one Limiter.
 type Limiter struct {
@@ -44,15 +46,12 @@ type Limiter struct {
 	// demand receives from the connections that lack a permit.
 	demand       chan struct{}
 	successCount atomic.Uint64
-	// stallEndedAt is nil, or the time of the latest answer after more than minStallDuration.
-	stallEndedAt atomic.Pointer[time.Time]
-	// timedOutAt is nil, or the latest time at which a caller showed a timeout that drainWait could exceed.
-	timedOutAt atomic.Pointer[time.Time]
 	// expiredAt is nil, or the latest time at which a stream reached the wait limit.
 	expiredAt atomic.Pointer[time.Time]
 	// delayedAt is nil, or the latest time at which an HTTP/1.1 call had waited for more than minCallDelay.
 	delayedAt atomic.Pointer[time.Time]
 	overload  overloadClock
+	retries   retryPacer
 	// batchTurn is held from the start of a batch until its permits, whose number batchDebts carries, have been taken.
 	batchTurn  *semaphore.Weighted
 	batchDebts chan int
@@ -125,23 +124,11 @@ func (l *Limiter) hasDelayedCalls() bool {
 	return delayedAt != nil && time.Since(*delayedAt) < minCallDelay
 }
 
-// getMaxQueueTime returns the age at which an overloaded gateway closes a connection that it has not read.
-func (l *Limiter) getMaxQueueTime() time.Duration {
-	if isWithinDrainPeriod(l.timedOutAt.Load()) {
-		return RefusalAge
-	}
-	return drainWait
-}
-
-// RecordLatency reports how long a caller has waited for the cluster's answer to a small call.
-func (l *Limiter) RecordLatency(latency time.Duration) {
-	if latency > minStallDuration {
-		l.stallEndedAt.Store(new(time.Now()))
-	}
-}
-
 // RecordSuccess must be called for each call that was served, with the number of its requests and the time since its admission.
 func (l *Limiter) RecordSuccess(requestCount int, latency time.Duration) {
+	if latency > maxReplacedLatency {
+		return
+	}
 	l.addPermits(l.countBonusPermits(requestCount, latency))
 	for range 1 + requestCount/requestsPerPermit {
 		if l.successCount.Add(1)%decayPeriod != 0 {
@@ -150,32 +137,15 @@ func (l *Limiter) RecordSuccess(requestCount int, latency time.Duration) {
 	}
 }
 
-// RecordAbandonment reports after how long a caller has left a call.
-func (l *Limiter) RecordAbandonment(waited time.Duration) {
-	if OverloadWait < waited && waited < drainWait+minStallDuration {
-		l.timedOutAt.Store(new(time.Now()))
-	}
-}
-
 func (l *Limiter) recordExpiry() { l.expiredAt.Store(new(time.Now())) }
 
 // getWaitLimit returns OverloadWait only on evidence of overload. Without any, a queue is
 // probably a burst, and a stream may wait until its refusal would be sent.
 func (l *Limiter) getWaitLimit() time.Duration {
-	switch {
-	case isWithinDrainPeriod(l.timedOutAt.Load()):
+	if expiredAt := l.expiredAt.Load(); expiredAt != nil && time.Since(*expiredAt) < overloadMemory {
 		return OverloadWait
-	case isWithinDrainPeriod(l.stallEndedAt.Load()):
-		return drainWait
-	case isWithinDrainPeriod(l.expiredAt.Load()):
-		return OverloadWait
-	default:
-		return RefusalAge
 	}
-}
-
-func isWithinDrainPeriod(event *time.Time) bool {
-	return event != nil && time.Since(*event) < drainPeriod
+	return RefusalAge
 }
 
 func (l *Limiter) addPermits(permitCount int) {

@@ -24,17 +24,6 @@ func TestPermitsFollowSpareCPU(t *testing.T) {
 	}
 }
 
-func TestOnlyShortTimeoutsPreventTheDrainWait(t *testing.T) {
-	for timeout, expected := range map[time.Duration]time.Duration{time.Millisecond: drainWait, 2 * time.Second: OverloadWait, 8 * time.Second: drainWait} {
-		limiter := NewLimiter()
-		limiter.RecordAbandonment(timeout)
-		limiter.RecordLatency(minStallDuration + time.Millisecond)
-		if actual := limiter.getWaitLimit(); actual != expected {
-			t.Errorf("after a timeout of %s and a stall the wait limit is %s, expected %s", timeout, actual, expected)
-		}
-	}
-}
-
 func TestSuccessesReplaceMostCalls(t *testing.T) {
 	limiter := NewLimiter()
 	for range 100 {
@@ -42,5 +31,15 @@ func TestSuccessesReplaceMostCalls(t *testing.T) {
 	}
 	if len(limiter.permits) != 75 {
 		t.Errorf("100 successes give %d permits, expected 75", len(limiter.permits))
+	}
+}
+
+func TestLateSuccessesReplaceNoCall(t *testing.T) {
+	limiter := NewLimiter()
+	for range 100 {
+		limiter.RecordSuccess(1, maxReplacedLatency+time.Millisecond)
+	}
+	if len(limiter.permits) != 0 {
+		t.Errorf("100 late successes give %d permits, expected 0", len(limiter.permits))
 	}
 }

@@ -57,7 +57,7 @@ func (l *listener) waitForPermit(conn net.Conn) bool {
 			l.permitCount = permitsPerCore * coreCount
 			return true
 		}
-		if l.getQueueTime(conn) > l.limiter.getMaxQueueTime() {
+		if l.getQueueTime(conn) > maxQueueTime {
 			return false
 		}
 		time.Sleep(samplingInterval)

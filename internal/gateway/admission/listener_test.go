@@ -59,9 +59,9 @@ func TestOldConnectionsAreClosedOnlyUnderOverload(t *testing.T) {
 		limited, backlog := newTestListener(runnableCount)
 		limited.getQueueTime = func(net.Conn) time.Duration {
 			if len(backlog.peers) <= oldCount {
-				return drainWait + time.Millisecond
+				return maxQueueTime + time.Millisecond
 			}
-			return drainWait
+			return maxQueueTime
 		}
 		assert.RequireValue(limited.Accept())
 		if len(backlog.peers) != closedCount+1 {

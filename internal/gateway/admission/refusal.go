@@ -2,31 +2,40 @@ package admission
 
 import (
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/net/http2"
 )
 
 // A Refusal is the response to a stream that the server never reads.
 type Refusal struct {
-	// fields does not use the HPACK dynamic table, which belongs to the server.
-	fields []byte
+	// fields has the header block for each Retry-After in seconds. It does not use the HPACK dynamic table, which belongs to the server.
+	fields [maxPacedDelay/time.Second + 1][]byte
 	body   []byte
 }
 
 // NewRefusal encodes a response whose header and body each fit into a frame. header must have no
 // Content-Length, because body is omitted when the caller's flow-control windows have no room for it.
+// Each response gets its own Retry-After in place of that of header.
 func NewRefusal(status int, header http.Header, body []byte) *Refusal {
 	fields := appendField(nil, ":status", strconv.Itoa(status))
 	for name := range header {
-		fields = appendField(fields, strings.ToLower(name), header.Get(name))
+		if name != "Retry-After" {
+			fields = appendField(fields, strings.ToLower(name), header.Get(name))
+		}
 	}
-	return &Refusal{fields: fields, body: body}
+	refusal := &Refusal{body: body}
+	for seconds := range refusal.fields {
+		refusal.fields[seconds] = appendField(slices.Clip(fields), "retry-after", strconv.Itoa(seconds))
+	}
+	return refusal
 }
 
-func (r *Refusal) appendFrames(frames []byte, refused *stream, peer *peerState, window *sendWindow) []byte {
-	fields := r.fields
+func (r *Refusal) appendFrames(frames []byte, refused *stream, retryDelay time.Duration, peer *peerState, window *sendWindow) []byte {
+	fields := r.fields[retryDelay/time.Second]
 	if peer.headerTableSize < initialHeaderTableSize {
 		// The first block after that setting must confirm it (RFC 7541, section 4.2), and this can be the first.
 		const sizeUpdatePattern, sizePrefixMask = 0x20, 0x1f
