@@ -57,11 +57,7 @@ func (b *AppliedBlock) hashEntries(store *storage.Store) (err error) {
 
 // saveResolutions writes the block's resolution record.
 func (b *AppliedBlock) saveResolutions(machine *state.Machine, store *storage.Store) error {
-	probes := make([]*storage.Probe, len(b.Envelopes))
-	for position, prepared := range b.Envelopes {
-		probes[position] = machine.GetProbe(prepared)
-	}
-	return store.SaveResolutions(b.Block, probes)
+	return store.SaveResolutions(b.Block, listProbes(machine, b.Envelopes))
 }
 
 // Config holds the dependencies of a Chain. Each callback is called in block
@@ -173,7 +169,12 @@ func (c *Chain) Run(ctx context.Context) error {
 	unbind := c.config.Store.BindRepairWaits(ctx)
 	defer unbind()
 	hashingEnded, unrecorded := make(chan struct{}), make(chan AppliedBlock, maxUnrecordedBlocks)
-	group.Go(func() error { return c.sequenceBlocks(ctx, hashingEnded) })
+	input := c.newBacklog()
+	group.Go(func() error {
+		defer close(input.lookups)
+		return c.sequenceBlocks(ctx, input, hashingEnded)
+	})
+	group.Go(func() error { input.advanceLookups(); return nil })
 	group.Go(func() error {
 		defer close(hashingEnded)
 		defer close(unrecorded)
@@ -204,14 +205,12 @@ func (c *Chain) SetCosigning(isEnabled bool) {
 func (c *Chain) GetLastBlock() *protocol.Block { return c.lastBlock.Load() }
 
 // sequenceBlocks is the serial stage. It returns after the epoch's last block.
-func (c *Chain) sequenceBlocks(ctx context.Context, hashingEnded <-chan struct{}) error {
+func (c *Chain) sequenceBlocks(ctx context.Context, input *backlog, hashingEnded <-chan struct{}) error {
 	defer close(c.sequenced)
 	parent := c.GetLastBlock()
 	for {
-		var next completeBlock
-		select {
-		case next = <-c.finalized:
-		case <-ctx.Done():
+		next, ok := input.takeBlock(ctx)
+		if !ok {
 			return nil
 		}
 		// A certificate does not imply this link if retired keys certified parent.

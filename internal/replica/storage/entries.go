@@ -64,7 +64,9 @@ func (s *Store) appendEntries(height uint64, envelopePosition int, entries []Ent
 		copies = append(copies, data...)
 		return slices.Clip(copies[len(copies)-len(data):])
 	}
-	leaves := make([]leaf, len(entries))
+	s.leaves = slices.Grow(s.leaves[:0], len(entries))
+	leaves := s.leaves[:len(entries)]
+	defer clear(leaves)
 	s.pairs = s.pairs[:0]
 	for i := range entries {
 		entry, value, index := &entries[i], &leaves[i], firstIndex+uint64(i)

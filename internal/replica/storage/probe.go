@@ -244,6 +244,18 @@ func (x *requestIndex) ResolveProbe(probe *Probe) ([]Match, error) {
 	}
 }
 
+// AdvanceProbe extends a resolved probe to the first size entries, which are readable, so that ResolveProbe need
+// not search the runs that were flushed since. It leaves any match and any failure to that call.
+func (x *requestIndex) AdvanceProbe(probe *Probe, size uint64) {
+	stored := probe.findings.Load()
+	if stored == nil || stored.begin > 0 || stored.hasUnreadEntries() {
+		return
+	}
+	if found, err := x.searchRest(probe, *stored, size); err == nil && !found.hasUnreadEntries() {
+		probe.findings.CompareAndSwap(stored, &found)
+	}
+}
+
 // findAll returns findings without unread entries that cover at least the first size entries.
 func (x *requestIndex) findAll(reader *logReader, probe *Probe, size uint64) (findings, error) {
 	found, err := x.loadFindings(probe)

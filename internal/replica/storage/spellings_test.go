@@ -208,3 +208,33 @@ func TestEntryIsIndexedUnderItsOwnKeyWhateverItsProbe(t *testing.T) {
 		}
 	}
 }
+
+func TestAdvancedProbeStillFindsEveryEntry(t *testing.T) {
+	store := openTestStore(t, t.TempDir())
+	assert.RequireNoError(t, store.AppendBlock(newEmptyBlock(1), nil))
+	appendIDs := func(ids ...string) {
+		var entries []Entry
+		for _, id := range ids {
+			entries = append(entries, newRequestEntry(id))
+		}
+		// The other entries make the index flush.
+		for range 2 * testLimits.ids.MemtablePairs {
+			entries = append(entries, newRequestEntry(fmt.Sprint("other-", store.GetSize()+uint64(len(entries)))))
+		}
+		assert.RequireNoError(t, store.AppendEntries(1, 0, entries))
+	}
+	ids := []string{"before the advance", "after the advance", "never"}
+	probe := store.ProbeRequests(convertIDs(ids...))
+	probe.running.Wait()
+	appendIDs()
+	store.AdvanceProbe(probe, store.GetSize())
+	if end := probe.findings.Load().end; end != store.GetSize() {
+		t.Errorf("the probe covers %d entries, expected %d", end, store.GetSize())
+	}
+	appendIDs(ids[0])
+	store.AdvanceProbe(probe, store.GetSize())
+	appendIDs(ids[1])
+	if actual, expected := listMatchedIDs(t, store, probe), []string{ids[0], ids[1], ""}; !slices.Equal(actual, expected) {
+		t.Errorf("the probe matches %q, expected %q", actual, expected)
+	}
+}

@@ -56,8 +56,9 @@ type Store struct {
 	// checkpointMutex serializes SaveCheckpoint, whose calls share one temporary file.
 	checkpointMutex sync.Mutex
 
-	// The remaining fields belong to the writer. pairs is the scratch space of appendEntries.
-	pairs []idindex.Pair
+	// The remaining fields belong to the writer. pairs and leaves are the scratch space of appendEntries.
+	pairs  []idindex.Pair
+	leaves []leaf
 	// snapshotSize is the tree size of the last snapshot, and snapshotStateSize the bytes of its state.
 	snapshotSize      uint64
 	snapshotStateSize int

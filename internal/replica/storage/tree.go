@@ -19,6 +19,8 @@ const (
 	maxCachedChunkSize = 8 << 10
 	// oldChunkDivisor divides limits.cacheSlots for the chunks that were read from disk.
 	oldChunkDivisor = 4
+	// maxSpareLeaves take 2.5 MiB.
+	maxSpareLeaves = 1 << 15
 )
 
 // tree is the log: its entries, their private data and the RFC 6962 hashes. Its
@@ -36,10 +38,12 @@ type tree struct {
 	queueMutex sync.Mutex // guards queue
 	// queue holds the leaves after the head. The caller of AppendEntries bounds it
 	// by reading the root after each few blocks, and a snapshot empties it.
-	queue [][]leaf
+	queue []leaf
 
 	// hashMutex serializes hashQueuedLeaves, and guards the remaining fields.
 	hashMutex sync.Mutex
+	// spareQueue is empty. It is the next queue, so that the writer allocates none.
+	spareQueue []leaf
 	// unwritten has the records of each level that the running append has completed.
 	unwritten [levelCount][][]byte
 }
@@ -111,11 +115,11 @@ func (t *tree) captureEdge() treeEdge {
 	return edge
 }
 
-// queueLeaves appends leaves, which it retains, without hashing them.
+// queueLeaves appends copies of leaves, without hashing them.
 func (t *tree) queueLeaves(leaves []leaf) {
 	t.queueMutex.Lock()
 	defer t.queueMutex.Unlock()
-	t.queue = append(t.queue, leaves)
+	t.queue = append(t.queue, leaves...)
 	t.queuedSize.Add(uint64(len(leaves)))
 }
 
@@ -123,8 +127,9 @@ func (t *tree) queueLeaves(leaves []leaf) {
 func (t *tree) hashQueuedLeaves() error {
 	t.queueMutex.Lock()
 	queue := t.queue
-	t.queue = nil
+	t.queue, t.spareQueue = t.spareQueue, nil
 	t.queueMutex.Unlock()
+	defer t.keepSpareQueue(queue)
 	if len(queue) == 0 {
 		return nil
 	}
@@ -142,11 +147,18 @@ func (t *tree) hashQueuedLeaves() error {
 	return head.publishHead()
 }
 
+func (t *tree) keepSpareQueue(hashed []leaf) {
+	if cap(hashed) <= maxSpareLeaves {
+		clear(hashed)
+		t.spareQueue = hashed[:0]
+	}
+}
+
 // addLeaves hashes and encodes the chunks on several cores, and then links them in order.
 // The records in unwritten are valid until the caller releases the result.
-func (h *treeHead) addLeaves(queue [][]leaf) []*recordEncoder {
+func (h *treeHead) addLeaves(leaves []leaf) []*recordEncoder {
 	begin := int(h.size % fanOut)
-	chunks, end := h.fillChunks(queue)
+	chunks, end := h.fillChunks(leaves)
 	encoders, branchEncoder := hashChunkGroups(chunks, begin, end), acquireEncoder()
 	h.size -= uint64(begin)
 	for _, full := range chunks[:len(chunks)-1] {
@@ -160,21 +172,19 @@ func (h *treeHead) addLeaves(queue [][]leaf) []*recordEncoder {
 
 // fillChunks stores the leaves from the edge chunk on, and adds the activated keys to the dictionary. All chunks
 // but the last are full. end is the position after the last leaf, which counts from the first of the edge chunk.
-func (h *treeHead) fillChunks(queue [][]leaf) (chunks []pendingChunk, end int) {
+func (h *treeHead) fillChunks(leaves []leaf) (chunks []pendingChunk, end int) {
 	chunks, end = []pendingChunk{{chunk: h.edgeChunk}}, int(h.size%fanOut)
-	for _, leaves := range queue {
-		for i := range leaves {
-			if data := leaves[i].data; data[0] == receipt.TypeActivation {
-				if activation, err := receipt.ParseActivationEntry(data); err == nil {
-					h.dictionary.addKey(activation.PublicKey)
-				}
+	for i := range leaves {
+		if data := leaves[i].data; data[0] == receipt.TypeActivation {
+			if activation, err := receipt.ParseActivationEntry(data); err == nil {
+				h.dictionary.addKey(activation.PublicKey)
 			}
-			last := &chunks[len(chunks)-1]
-			last.leaves[end%fanOut] = leaves[i]
-			if end++; end%fanOut == 0 {
-				last.dictionary = h.dictionary
-				chunks = append(chunks, pendingChunk{chunk: new(chunk)})
-			}
+		}
+		last := &chunks[len(chunks)-1]
+		last.leaves[end%fanOut] = leaves[i]
+		if end++; end%fanOut == 0 {
+			last.dictionary = h.dictionary
+			chunks = append(chunks, pendingChunk{chunk: new(chunk)})
 		}
 	}
 	return chunks, end
