@@ -21,3 +21,9 @@ func (c *Core) isLeaderAbsent(leader protocol.PartyID) bool {
 	}
 	return voterCount >= protocol.Quorum-1
 }
+
+// isAbsentWithLeader reports whether the leader counts as absent, and party has sent nothing for minAbsence either.
+// Unlike isSilent, that outlasts the finalization which the end of an outage can bring.
+func (c *Core) isAbsentWithLeader(party protocol.PartyID) bool {
+	return party != c.self && c.term.leaderAbsentAt > c.peers[GetLeader(c.certifiedView)].heardAt && c.now >= c.peers[party].heardAt+minAbsence
+}

@@ -150,7 +150,7 @@ func (c *Core) findSupportedTerm(partyCount int, ownTarget uint64) uint64 {
 // available, or else the next one.
 func (c *Core) selectNextTerm() uint64 {
 	for term := c.getTerm() + 1; c.isNextTerm(term); term++ {
-		if c.isAvailable(getTermLeader(term)) {
+		if leader := getTermLeader(term); c.isAvailable(leader) && !c.isAbsentWithLeader(leader) {
 			return term
 		}
 	}
