@@ -25,6 +25,8 @@ MAX_BATCH_LENGTH = 4 << 20
 MAX_REPEATED_LENGTH = 512 << 10
 # A call that fails after this many seconds marks its gateway as stalled. A retry prefers the other gateways for as long.
 STALL_DURATION = 8.0
+# First attempts that arrive at most MAX_ARRIVAL_GAP apart share a batch, for up to MAX_COLLECTION_TIME. A call costs as much CPU time as dozens of its requests.
+MAX_ARRIVAL_GAP, MAX_COLLECTION_TIME = 0.0002, 0.01
 
 Result = TypeVar("Result")
 
@@ -84,7 +86,7 @@ RequestQueue = list[tuple[float, int, PendingRequest[Result]]]
 
 
 class Batcher(Generic[Result]):
-    """No request waits for others to arrive: a batch has those that were queued while all calls were in progress.
+    """A batch has the requests of one burst, or those that were queued while all calls were in progress.
 
     A retry never shares a batch with a first attempt, and retries take at most half of the calls, so slow requests delay no new one.
     send_batch makes one attempt at the gateway with the given index, and returns a result for each request in order.
@@ -107,6 +109,9 @@ class Batcher(Generic[Result]):
         self._worker_count = 0
         self._idle_worker_count = 0
         self._retrying_worker_count = 0
+        # These workers are starting or are waiting for the end of a burst, so they will take a batch without being woken.
+        self._collecting_worker_count = 0
+        self._last_arrival_time = -math.inf
 
     def submit_request(self, encode_request: Callable[[], str], check_answer: Callable[[Result], object]) -> Future[Result]:
         future: Future[Result] = Future()
@@ -124,6 +129,7 @@ class Batcher(Generic[Result]):
                 future.set_exception(CustodyError("overloaded", "this process cannot start a thread, so the request was not sent"))
             else:
                 self._pending_count += 1
+                self._last_arrival_time = time.monotonic()
                 self._enqueue_request(PendingRequest(text, check_answer, future, now, now + self._options.retry_timeout, self._options.max_batch_size))
         return future
 
@@ -134,6 +140,8 @@ class Batcher(Generic[Result]):
 
     def _wake_worker(self) -> bool:
         """Returns true if a worker exists. Under a limit on threads, the existing workers do all the work."""
+        if self._collecting_worker_count > 0:
+            return True
         if self._idle_worker_count > 0:
             self._condition.notify()
         elif self._worker_count < self._options.max_concurrent_calls:
@@ -142,6 +150,7 @@ class Batcher(Generic[Result]):
             except RuntimeError:
                 return self._worker_count > 0
             self._worker_count += 1
+            self._collecting_worker_count += 1
         return True
 
     def _run_worker(self) -> None:
@@ -149,6 +158,7 @@ class Batcher(Generic[Result]):
             is_retry = batch[0].gateway_index is not None
             self._attempt_batch(batch)
             with self._condition:
+                self._collecting_worker_count += 1
                 self._retrying_worker_count -= is_retry
         fork_guard.announce_exit()
 
@@ -157,15 +167,32 @@ class Batcher(Generic[Result]):
         can_retry = 2 * self._retrying_worker_count < self._options.max_concurrent_calls
         return min((queue for index, queue in self._queues.items() if queue and (index is None or can_retry)), key=lambda queue: queue[0], default=[])
 
+    def _is_burst_arriving(self, queue: RequestQueue[Result], now: float) -> bool:
+        is_open = queue is self._queues[None] and len(queue) < self._options.max_batch_size and now - queue[0][0] < MAX_COLLECTION_TIME
+        return is_open and now - self._last_arrival_time < MAX_ARRIVAL_GAP
+
+    def _wait_for_queue(self) -> RequestQueue[Result]:
+        """Returns a queue whose first request is due, or an empty one. The caller holds the condition, and counts as collecting until this returns."""
+        while queue := self._select_queue():
+            now = time.monotonic()
+            if queue[0][0] > now:
+                self._collecting_worker_count -= 1
+                self._idle_worker_count += 1
+                self._condition.wait(queue[0][0] - now)
+                self._idle_worker_count -= 1
+                self._collecting_worker_count += 1
+            elif self._is_burst_arriving(queue, now):
+                self._condition.wait(MAX_ARRIVAL_GAP)
+            else:
+                break
+        self._collecting_worker_count -= 1
+        return queue
+
     def _take_batch(self) -> list[PendingRequest[Result]]:
         """Waits for a request that is due. An empty batch ends the worker."""
         batch: list[PendingRequest[Result]] = []
         with self._condition:
-            while (queue := self._select_queue()) and (delay := queue[0][0] - time.monotonic()) > 0:
-                self._idle_worker_count += 1
-                self._condition.wait(delay)
-                self._idle_worker_count -= 1
-            if not queue:
+            if not (queue := self._wait_for_queue()):
                 self._worker_count -= 1
                 return batch
             now, length, max_size = time.monotonic(), 0, self._options.max_batch_size
