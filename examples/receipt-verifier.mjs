@@ -19,7 +19,15 @@ export const readUint64 = (bytes, offset) => new DataView(bytes.buffer, bytes.by
 
 export const encodeBase64 = (bytes) => btoa(decodeLatin1(bytes));
 
+// Node's own base64 and SHA-256 cost a fraction of the portable ones. Each call of WebCrypto goes through a thread pool.
+const nodeBuffer = globalThis.process?.getBuiltinModule?.("node:buffer").Buffer, nodeCrypto = globalThis.process?.getBuiltinModule?.("node:crypto");
+
 export function decodeBase64(text) {
+  if (nodeBuffer) {
+    const decoded = nodeBuffer.from(text, "base64");
+    check(decoded.toString("base64") === text, "base64 is not canonical");
+    return decoded;
+  }
   const binary = atob(text);
   check(btoa(binary) === text, "base64 is not canonical");
   const bytes = new Uint8Array(binary.length);
@@ -27,11 +35,8 @@ export function decodeBase64(text) {
   return bytes;
 }
 
-// Node's own SHA-256 costs a fraction of a call of WebCrypto, which goes through a thread pool.
-const nodeCrypto = globalThis.process?.getBuiltinModule?.("node:crypto");
-
 async function computeHash(...parts) {
-  if (nodeCrypto) return parts.reduce((hash, part) => hash.update(part), nodeCrypto.createHash("sha256")).digest();
+  if (nodeCrypto) return nodeCrypto.hash("sha256", nodeBuffer.concat(parts), "buffer");
   const input = new Uint8Array(parts.reduce((size, part) => size + part.length, 0));
   parts.reduce((offset, part) => (input.set(part, offset), offset + part.length), 0);
   return new Uint8Array(await crypto.subtle.digest("SHA-256", input));
@@ -219,53 +224,60 @@ function checkAccount(account) {
 
 const strictDecoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 
-// Returns the members of a canonical JSON object of strings.
-function parseMembers(bytes, subject, requiredNames, optionalNames) {
-  const text = strictDecoder.decode(bytes);
-  const members = JSON.parse(text), names = Object.keys(members), otherNames = names.filter((name) => !requiredNames.includes(name));
-  const isSorted = names.every((name, i) => i === 0 || names[i - 1] < name);
-  check(isSorted && otherNames.every((name) => optionalNames.includes(name)) && JSON.stringify(members) === text, `${subject} is not canonical`);
-  for (const name of requiredNames.concat(otherNames)) {
-    const value = members[name];
-    if (typeof value !== "string" || (value === "" && name !== "reference")) throw new Error(`${subject} has no ${name}`);
-    if (/[\0-\x08\x0b-\x1f\x7f-\x9f\ufffd\p{Surrogate}]|^\p{White_Space}|\p{White_Space}$/u.test(value)) throw new Error(`${subject}'s ${name} is not canonical text`);
-  }
-  return members;
+// Matches the canonical JSON of an object with these members: sorted, without spaces, and with canonical text that only reference may lack.
+function compileMembers(requiredNames, optionalNames) {
+  // Canonical text has no control character but the tab and the line feed, which JSON escapes.
+  const plain = String.raw`[^"\\\0-\x1f\x7f-\x9f\ufffd]*`, space = String.raw`[ \xa0\u1680\u2000-\u200a\u2028\u2029\u202f\u205f\u3000]`;
+  const text = String.raw`(?!${space}|\\[nt])${plain}(?:\\(?:["\\]|[nt](?!"))${plain})*(?<!${space})`;
+  const members = requiredNames.concat(optionalNames).sort()
+    .map((name) => `(?:"${name}":"${name === "reference" ? "" : '(?!")'}${text}"(?:,(?=")|(?=})))${requiredNames.includes(name) ? "" : "?"}`);
+  return new RegExp(`^{${members.join("")}}$`);
 }
 
-const privateSuffix = '"type":"custody/payout/v4"}';
+const payoutSyntax = compileMembers(payoutMembers, optionalMembers), privateSyntax = compileMembers(privateMembers, ["pay_by", "replaces"]);
+const instructionSyntax = compileMembers(instructionMembers, optionalInstructionMembers);
+
+function parseMembers(bytes, subject, syntax) {
+  const text = strictDecoder.decode(bytes);
+  if (!syntax.test(text)) throw new Error(`${subject} is not canonical`);
+  return JSON.parse(text);
+}
+
+const privateSuffix = encodeText('"type":"custody/payout/v4"}');
 
 // Returns the members of a canonical payout message, or null for an opaque message.
 function parsePayout(message) {
-  const isPrivate = decodeLatin1(message.subarray(-privateSuffix.length)) === privateSuffix;
+  const isPrivate = privateSuffix.every((byte, i) => byte === message[message.length - privateSuffix.length + i]);
   if (!isPrivate && !hasPayoutType(decodeLatin1(message))) return null;
-  const payout = parseMembers(message, "payout message", ...(isPrivate ? [privateMembers, ["pay_by", "replaces"]] : [payoutMembers, optionalMembers]));
+  const payout = parseMembers(message, "payout message", isPrivate ? privateSyntax : payoutSyntax);
   const version = isPrivate ? 4 : "replaces" in payout ? 3 : optionalMembers.some((name) => name in payout) ? 2 : 1;
   check(payout.type === `custody/payout/v${version}`, "payout has a wrong type");
-  check(!isPrivate || (/^[\da-f]{8}$/.test(payout.blinding_id) && decodeBase64(payout.instruction_hash).length === 32), "payout has an invalid blinding_id or instruction_hash");
+  check(!isPrivate || (/^[\da-f]{8}$/.test(payout.blinding_id) && /^[A-Za-z\d+/]{42}[AEIMQUYcgkosw048]=$/.test(payout.instruction_hash)), "payout has an invalid blinding_id or instruction_hash");
   check(!payout.replaces || (/^[ -~]{1,128}$/.test(payout.replaces) && payout.replaces !== payout.request_id), "payout replaces an invalid request ID or itself");
   check(/^[A-Z]{3}$/.test(payout.currency), "payout has an invalid currency");
   const [, integer, fraction = ""] = payout.amount.match(/^(0|[1-9]\d*)(?:\.(\d+))?$/) ?? [];
   check(integer && fraction.length === getDecimals(payout.currency) && /^0*[1-9]\d{0,17}$/.test(integer + fraction), "payout has an invalid amount");
   check(!payout.pay_by || (/^\d{4}-\d\d-\d\d$/.test(payout.pay_by) && new Date(payout.pay_by).toJSON()?.startsWith(payout.pay_by)), "payout has an invalid pay_by date");
-  checkAccount(payout.account ?? "");
+  if (payout.account) checkAccount(payout.account);
   return payout;
 }
 
 const maxInstructionSize = 8192;
 
-// Returns the record of a version 4 payout: its message, with the instruction's members in place of the hash and the blinding ID.
+// Returns the record of a version 4 payout, in any order: its message, with the instruction's members in place of the hash and the blinding ID.
 async function openInstruction(payout, fields) {
   const [instruction, salt] = [fields.instruction, fields.instruction_salt].map(decodeBase64);
   check(payout?.instruction_hash, "receipt has an instruction, but its message has no instruction_hash");
   check(instruction.length <= maxInstructionSize && salt.length === 16 && areEqual(await computeHash(salt, instruction), decodeBase64(payout.instruction_hash)),
     "instruction does not match the message's instruction_hash");
-  const members = parseMembers(instruction, "instruction", instructionMembers, optionalInstructionMembers), record = {};
-  for (const name of Object.keys(payout).concat(Object.keys(members)).sort()) {
-    if (name !== "blinding_id" && name !== "instruction_hash") record[name] = members[name] ?? payout[name];
+  const record = parseMembers(instruction, "instruction", instructionSyntax);
+  for (const name in payout) {
+    if (name !== "blinding_id" && name !== "instruction_hash") record[name] = payout[name];
   }
   return record;
 }
+
+const sortMembers = (object) => Object.fromEntries(Object.keys(object).sort().map((name) => [name, object[name]]));
 
 // Returns the record of a receipt with an instruction. It verifies neither the signature nor the proof.
 export const readRecord = (fields) => openInstruction(parsePayout(decodeBase64(fields.message)), fields);
@@ -342,7 +354,7 @@ async function verifyFields(policy, fields) {
   check(await verifySignature(entry.subarray(17, 49), message, signature), "signature is invalid");
   const payout = parsePayout(message);
   check(!payout || (payout.request_id === logged.requestID && payout.key_id === logged.keyID), "payout names another request_id or key_id than its entry");
-  return { kind: "receipt", ...logged, payout: hasInstruction ? await openInstruction(payout, fields) : payout };
+  return { kind: "receipt", ...logged, payout: hasInstruction ? sortMembers(await openInstruction(payout, fields)) : payout };
 }
 
 // Verifies a key from POST /v1/keys: its entry is in the log, and activates that public key under that ID.

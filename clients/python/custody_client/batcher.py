@@ -25,8 +25,9 @@ MAX_BATCH_LENGTH = 4 << 20
 MAX_REPEATED_LENGTH = 512 << 10
 # A call that fails after this many seconds marks its gateway as stalled. A retry prefers the other gateways for as long.
 STALL_DURATION = 8.0
-# First attempts that arrive at most MAX_ARRIVAL_GAP apart share a batch, for up to MAX_COLLECTION_TIME. A call costs as much CPU time as dozens of its requests.
-MAX_ARRIVAL_GAP, MAX_COLLECTION_TIME = 0.0002, 0.01
+# While a call is in progress, the next batch of first attempts starts no earlier than this many seconds after the previous one, unless it is full.
+# A call costs as much CPU time as dozens of its requests.
+MIN_BATCH_INTERVAL = 0.005
 
 Result = TypeVar("Result")
 
@@ -86,7 +87,7 @@ RequestQueue = list[tuple[float, int, PendingRequest[Result]]]
 
 
 class Batcher(Generic[Result]):
-    """A batch has the requests of one burst, or those that were queued while all calls were in progress.
+    """An idle batcher sends a request at once. Otherwise a batch has those of MIN_BATCH_INTERVAL, or those that were queued while all calls were in progress.
 
     A retry never shares a batch with a first attempt, and retries take at most half of the calls, so slow requests delay no new one.
     send_batch makes one attempt at the gateway with the given index, and returns a result for each request in order.
@@ -109,9 +110,9 @@ class Batcher(Generic[Result]):
         self._worker_count = 0
         self._idle_worker_count = 0
         self._retrying_worker_count = 0
-        # These workers are starting or are waiting for the end of a burst, so they will take a batch without being woken.
+        # These workers are starting or are waiting for the end of MIN_BATCH_INTERVAL, so they will take a batch without being woken.
         self._collecting_worker_count = 0
-        self._last_arrival_time = -math.inf
+        self._last_batch_time = -math.inf
 
     def submit_request(self, encode_request: Callable[[], str], check_answer: Callable[[Result], object]) -> Future[Result]:
         future: Future[Result] = Future()
@@ -129,7 +130,6 @@ class Batcher(Generic[Result]):
                 future.set_exception(CustodyError("overloaded", "this process cannot start a thread, so the request was not sent"))
             else:
                 self._pending_count += 1
-                self._last_arrival_time = time.monotonic()
                 self._enqueue_request(PendingRequest(text, check_answer, future, now, now + self._options.retry_timeout, self._options.max_batch_size))
         return future
 
@@ -167,9 +167,9 @@ class Batcher(Generic[Result]):
         can_retry = 2 * self._retrying_worker_count < self._options.max_concurrent_calls
         return min((queue for index, queue in self._queues.items() if queue and (index is None or can_retry)), key=lambda queue: queue[0], default=[])
 
-    def _is_burst_arriving(self, queue: RequestQueue[Result], now: float) -> bool:
-        is_open = queue is self._queues[None] and len(queue) < self._options.max_batch_size and now - queue[0][0] < MAX_COLLECTION_TIME
-        return is_open and now - self._last_arrival_time < MAX_ARRIVAL_GAP
+    def _can_collect_more(self, queue: RequestQueue[Result]) -> bool:
+        calling_count = self._worker_count - self._idle_worker_count - self._collecting_worker_count
+        return calling_count > 0 and queue is self._queues[None] and len(queue) < self._options.max_batch_size
 
     def _wait_for_queue(self) -> RequestQueue[Result]:
         """Returns a queue whose first request is due, or an empty one. The caller holds the condition, and counts as collecting until this returns."""
@@ -181,8 +181,8 @@ class Batcher(Generic[Result]):
                 self._condition.wait(queue[0][0] - now)
                 self._idle_worker_count -= 1
                 self._collecting_worker_count += 1
-            elif self._is_burst_arriving(queue, now):
-                self._condition.wait(MAX_ARRIVAL_GAP)
+            elif self._can_collect_more(queue) and now < self._last_batch_time + MIN_BATCH_INTERVAL:
+                self._condition.wait(self._last_batch_time + MIN_BATCH_INTERVAL - now)
             else:
                 break
         self._collecting_worker_count -= 1
@@ -199,7 +199,10 @@ class Batcher(Generic[Result]):
             while queue and queue[0][0] <= now and len(batch) < (max_size := min(max_size, queue[0][2].max_batch_size)) and length <= MAX_BATCH_LENGTH:
                 batch.append(heapq.heappop(queue)[2])
                 length += len(batch[-1].text)
-            self._retrying_worker_count += batch[0].gateway_index is not None
+            if batch[0].gateway_index is None:
+                self._last_batch_time = now
+            else:
+                self._retrying_worker_count += 1
             if self._select_queue():
                 self._wake_worker()
         return batch

@@ -50,6 +50,9 @@ def compare_payout(requested: Mapping[str, object], record: Mapping[str, str]) -
 
     The normalization takes the currency and the scheme from record, since those two are compared as well.
     """
+    completed: dict[str, object] = {"type": record["type"], "reference": "", **requested}
+    if completed == record:
+        return
     different_names = [name for name, value in requested.items() if value != record.get(name)]
     for name in sorted([*different_names, *(record.keys() - requested.keys())]):
         value, signed_value = requested.get(name), record.get(name, "")

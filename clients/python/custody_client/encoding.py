@@ -38,9 +38,8 @@ def _build_object(members: list[tuple[str, object]]) -> dict[str, object]:
     return built
 
 
-# json.loads and json.dumps would build a decoder or an encoder for each call with these options.
+# json.loads would build a decoder for each call with this option.
 _decode_json = json.JSONDecoder(object_pairs_hook=_build_object).decode
-_encode_json = json.JSONEncoder(ensure_ascii=False, separators=(",", ":"), sort_keys=True).encode
 
 
 def parse_object(text: str) -> dict[str, object]:
@@ -62,4 +61,4 @@ def require_strings(value: object) -> dict[str, str]:
 
 def format_object(members: dict[str, str]) -> str:
     """Returns canonical JSON."""
-    return _encode_json(members)
+    return json.dumps(members, ensure_ascii=False, separators=(",", ":"), sort_keys=True)

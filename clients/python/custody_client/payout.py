@@ -1,10 +1,12 @@
 """The canonical forms of a payout's message and instruction."""
 
+import json
 import re
+from collections.abc import Callable
 from datetime import date
 from hashlib import sha256
 
-from .encoding import WHITE_SPACE, decode_base64, format_object, match_syntax, parse_object, require_strings
+from .encoding import WHITE_SPACE, encode_base64, match_syntax
 from .errors import VerificationError, check_condition
 from .models import OptionalPayoutFields
 
@@ -41,22 +43,39 @@ QUOTED_TYPE_SYNTAX = re.compile(TYPE_NAME_PATTERN + """[:=>]*["']["':=>]*""" + T
 # A comment or an escape follows the name, so the value may be anywhere after it.
 INTERRUPTED_TYPE_SYNTAX = re.compile(TYPE_NAME_PATTERN + r"""["':=>]*(?=[/#]|\\[^"])""", re.IGNORECASE)
 INVISIBLE_BYTES = bytes(byte for byte in range(256) if not ord("!") <= byte <= ord("~"))
-FORBIDDEN_CHARACTER_SYNTAX = re.compile("[\x00-\x08\x0b-\x1f\x7f-\x9f\ufffd\ud800-\udfff]")
+# A JSON string's content up to its next escape. Canonical text has no control character but the tab and the line feed, which JSON escapes.
+PLAIN_TEXT_PATTERN = r'[^"\\\x00-\x1f\x7f-\x9f\ufffd]*'
+BLINDING_ID_SYNTAX = re.compile("[0-9a-f]{8}")
+HASH_SYNTAX = re.compile("[A-Za-z0-9+/]{42}[AEIMQUYcgkosw048]=")
+CURRENCY_SYNTAX = re.compile("[A-Z]{3}")
 AMOUNT_SYNTAX = re.compile(r"(0|[1-9][0-9]*)(?:\.([0-9]+))?")
 DATE_SYNTAX = re.compile("([0-9]{4})-([0-9]{2})-([0-9]{2})")
 UUID_SYNTAX = re.compile("[0-9a-fA-F]{32}|[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}")
 IBAN_SYNTAX = re.compile("[A-Za-z]{2}[0-9]{2}[A-Za-z0-9]{11,30}")
 
 
-def _parse_members(data: bytes, subject: str, required_names: set[str], optional_names: set[str]) -> dict[str, str]:
+def _compile_members(required_names: set[str], optional_names: set[str]) -> re.Pattern[str]:
+    """Matches the canonical JSON of an object with these members: sorted, without spaces, and with canonical text that only reference may lack."""
+    text = rf'(?![{WHITE_SPACE}]|\\[nt]){PLAIN_TEXT_PATTERN}(?:\\(?:["\\]|[nt](?!")){PLAIN_TEXT_PATTERN})*(?<![{WHITE_SPACE}])'
+    pattern = ""
+    for name in sorted(required_names | optional_names):
+        not_empty = "" if name == "reference" else '(?!")'
+        pattern += f'(?:"{name}":"{not_empty}{text}"(?:,(?=")|(?=}})))' + ("" if name in required_names else "?")
+    return re.compile("{" + pattern + "}")
+
+
+PAYOUT_SYNTAX = _compile_members(PAYOUT_MEMBERS, OPTIONAL_MEMBERS)
+PRIVATE_SYNTAX = _compile_members(PRIVATE_MEMBERS, OPTIONAL_PRIVATE_MEMBERS)
+INSTRUCTION_SYNTAX = _compile_members(INSTRUCTION_MEMBERS, OPTIONAL_INSTRUCTION_MEMBERS)
+
+_decode_members: Callable[[str], tuple[dict[str, str], int]] = json.JSONDecoder().raw_decode
+
+
+def _parse_members(data: bytes, subject: str, syntax: re.Pattern[str]) -> dict[str, str]:
     text = data.decode(errors="replace")  # No value may have U+FFFD.
-    members = require_strings(parse_object(text))
-    if format_object(members) != text or not required_names <= members.keys() or not members.keys() - required_names <= optional_names:
+    if not syntax.fullmatch(text):
         raise VerificationError(f"{subject} is not canonical")
-    for name, value in members.items():
-        if (not value and name != "reference") or FORBIDDEN_CHARACTER_SYNTAX.search(value) or value.strip(WHITE_SPACE) != value:
-            raise VerificationError(f"{subject}'s {name} is empty or is not canonical text")
-    return members
+    return _decode_members(text)[0]
 
 
 def normalize_iban(account: str) -> str | None:
@@ -99,17 +118,17 @@ def parse_payout(message: bytes) -> dict[str, str] | None:
     if not is_private and not _has_payout_type(message):
         return None
     if is_private:
-        payout = _parse_members(message, "payout message", PRIVATE_MEMBERS, OPTIONAL_PRIVATE_MEMBERS)
-        is_valid = re.fullmatch("[0-9a-f]{8}", payout["blinding_id"]) and len(decode_base64(payout["instruction_hash"])) == sha256().digest_size
+        payout = _parse_members(message, "payout message", PRIVATE_SYNTAX)
+        is_valid = BLINDING_ID_SYNTAX.fullmatch(payout["blinding_id"]) and HASH_SYNTAX.fullmatch(payout["instruction_hash"])
         check_condition(is_valid, "payout has an invalid blinding_id or instruction_hash")
     else:
-        payout = _parse_members(message, "payout message", PAYOUT_MEMBERS, OPTIONAL_MEMBERS)
+        payout = _parse_members(message, "payout message", PAYOUT_SYNTAX)
         version = 3 if "replaces" in payout else 2 if OPTIONAL_MEMBERS & payout.keys() else 1
         check_condition(payout["type"] == f"custody/payout/v{version}", "payout has a wrong type")
         _check_account(payout.get("account", ""))
     if replaces := payout.get("replaces"):
         check_condition(re.fullmatch("[ -~]{1,128}", replaces) and replaces != payout["request_id"], "payout replaces an invalid request ID or itself")
-    check_condition(re.fullmatch("[A-Z]{3}", payout["currency"]), "payout has an invalid currency")
+    check_condition(CURRENCY_SYNTAX.fullmatch(payout["currency"]), "payout has an invalid currency")
     integer, fraction = match_syntax(AMOUNT_SYNTAX, payout["amount"], "payout has an invalid amount").groups("")
     check_condition(len(fraction) == DECIMALS_BY_CURRENCY.get(payout["currency"], 2) and 1 <= len((integer + fraction).lstrip("0")) <= 18, "payout has an invalid amount")
     if "pay_by" in payout:
@@ -121,8 +140,8 @@ def open_instruction(payout: dict[str, str] | None, instruction: bytes, salt: by
     """Returns the record of a private payout: its message, with the instruction's members in place of the hash and the blinding ID."""
     if payout is None or "instruction_hash" not in payout:
         raise VerificationError("receipt has an instruction, but its message has no instruction_hash")
-    has_hash = sha256(salt + instruction).digest() == decode_base64(payout["instruction_hash"])
+    has_hash = encode_base64(sha256(salt + instruction).digest()) == payout["instruction_hash"]
     check_condition(len(instruction) <= MAX_INSTRUCTION_SIZE and len(salt) == SALT_SIZE and has_hash, "instruction does not match the message's instruction_hash")
-    record = payout | _parse_members(instruction, "instruction", INSTRUCTION_MEMBERS, OPTIONAL_INSTRUCTION_MEMBERS)
+    record = payout | _parse_members(instruction, "instruction", INSTRUCTION_SYNTAX)
     del record["blinding_id"], record["instruction_hash"]
     return record

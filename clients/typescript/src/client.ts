@@ -32,6 +32,9 @@ function checkIsOfRequest(isOfRequest: boolean): void {
 
 /** Refuses NaN, which would become null and so an absent field, and a lone surrogate, which would make the whole body invalid. */
 function encodeJSON(request: object | string): string {
+  // Such a value becomes null or an escape. Only then is the replacer needed, which takes most of the time.
+  const text = JSON.stringify(request);
+  if (!/null|\\ud[89a-f]/.test(text)) return text;
   return JSON.stringify(request, (name, value: unknown) => {
     if (typeof value === "number" && !Number.isFinite(value)) throw new TypeError(`${name} is ${value}, expected a string`);
     if (typeof value === "string" && /\p{Surrogate}/u.test(value)) throw new TypeError(`${name || "the request"} has a lone surrogate`);

@@ -33,8 +33,11 @@ function normalizeField(name: string, value: string, record: PayoutRecord): stri
  * The normalization takes the currency and the scheme from record, since those two are compared as well.
  */
 export function comparePayout(requested: Record<string, unknown>, record: PayoutRecord): void {
-  const names = Object.keys(record).concat(Object.keys(requested).filter((name) => !Object.hasOwn(record, name)));
-  for (const name of names.filter((name) => requested[name] !== record[name]).sort()) {
+  const differentNames = Object.keys(record).filter((name) => requested[name] !== record[name]);
+  for (const name in requested) {
+    if (!Object.hasOwn(record, name)) differentNames.push(name);
+  }
+  for (const name of differentNames.sort()) {
     const value = requested[name] ?? "", signedValue = record[name] ?? "";
     if (value === signedValue || name === "accept_values" || (name === "type" && value === "")) continue;
     if (typeof value !== "string" || normalizeField(name, value, record) !== signedValue) {

@@ -42,8 +42,8 @@ function parseGatewayURL(text: string): string {
 
 /** Calls restartTimeout after every progressSize bytes. */
 async function readBody(response: Response, restartTimeout: () => void): Promise<string> {
-  const reader = response.body?.getReader(), decoder = new TextDecoder();
-  let text = "", size = 0, restartSize = progressSize;
+  const reader = response.body?.getReader(), chunks: Uint8Array[] = [];
+  let size = 0, restartSize = progressSize;
   for (let chunk = await reader?.read(); chunk?.value; chunk = await reader?.read()) {
     size += chunk.value.length;
     if (size > maxResponseSize) {
@@ -54,9 +54,12 @@ async function readBody(response: Response, restartTimeout: () => void): Promise
       restartSize = size + progressSize;
       restartTimeout();
     }
-    text += decoder.decode(chunk.value, { stream: true });
+    chunks.push(chunk.value);
   }
-  return text + decoder.decode();
+  // Decoding a stream is slower, and its pieces must be copied again.
+  const body = new Uint8Array(size);
+  chunks.reduce((offset, chunk) => (body.set(chunk, offset), offset + chunk.length), 0);
+  return new TextDecoder().decode(body);
 }
 
 function parseFailure(response: Response, text: string): CustodyError {
