@@ -14,4 +14,7 @@ A part of an ID that consists of pronounceable words is no longer random. Three 
 **Cost.** The check takes 0.25 µs for a UUID. A batch with a suspect ID waits for its lookup. Random base64 IDs that end in a separator can be refused, as on `/v1/payouts`: about 600 in a million
 of 11 characters, 60 of 16, and 7 of 21. The rule for short words accounts for 0.5, 0.06 and none of those.
 
-**Test.** `TestMessageRoutesRefuseNewPayoutWithMissingID`, `TestMissingValueIsNoIDBankOrPayee`, and `TestClientsOnRealCluster` for the clients' override.
+The first version broke `custody bench --payouts --via gateway`, whose counter in base 36 reached `nan` at its 30,191st request. We had measured only random IDs.
+The rule stays, because Python formats a missing float as exactly `payout-nan`. A refusal leaves the ID unused and has an override, while a signed one loses a debt. The generator now counts in base 23.
+
+**Test.** `TestNoRequestIDLooksLikeAMissingValue` covers the generator. The fix has `TestMessageRoutesRefuseNewPayoutWithMissingID`, `TestMissingValueIsNoIDBankOrPayee`, and `TestClientsOnRealCluster` for the clients' override.

@@ -107,9 +107,15 @@ func (w *workload) generateRequest() plannedRequest {
 	return planned
 }
 
+// formatRequestID uses the digits up to m. With n, the counter would reach nan, nil and null, which a gateway takes for a missing value.
+func (w *workload) formatRequestID() string {
+	const base = 23
+	return w.runID + strconv.FormatInt(w.sequence, base)
+}
+
 func (w *workload) generateFreshRequest() (request plannedRequest) {
 	w.sequence++
-	request.RequestID, request.KeyID = w.runID+strconv.FormatInt(w.sequence, 36), w.options.getKeyID(w.zipf.Uint64())
+	request.RequestID, request.KeyID = w.formatRequestID(), w.options.getKeyID(w.zipf.Uint64())
 	// The private payouts are evenly spaced, and so take no value from the seeded source.
 	request.isPrivate = int64(float64(w.sequence)*w.options.PrivateFraction) > int64(float64(w.sequence-1)*w.options.PrivateFraction)
 	if w.options.UsesUUIDs {
