@@ -93,3 +93,39 @@ against 30.2 ms for 2,000 keys. At 12,000/s on loopback, single HTTP calls had a
 
 Sixteen callers with 64 MiB bodies raised the gateway to 0.85 GiB with real requests, and to 0.95–1.1 GiB with one 63 MiB string each.
 The budget admits 256 MiB of bodies; the rest is the decoder's buffer, the SDK's copies and the collector's headroom.
+
+## The Python and TypeScript clients without a verifier
+
+[Comparing each receipt](language-clients.md#the-cost-of-comparing-receipts) had cost both clients much of their rate. These are three alternating runs on two CPUs, at a load average of 40 to 50.
+The *replay* server answers from a cache of real receipts, so it leaves the CPUs to the client. The *cluster* shares them. A caller submits a wave of payouts, and waits for all of them.
+Each cell has the payouts a second, and then the client's CPU time for one payout in µs.
+
+| Server, wave | Python, `de5420b3` | before | after |
+|---|---|---|---|
+| replay, 10,000 | 1,261, 1,312, 1,244; 719, 695, 732 | 902, 900, 1,094; 1,063, 1,051, 921 | 6,527, 5,829, 7,533; 148, 153, 131 |
+| replay, 10 | 1,665, 1,321, 1,569; 582, 712, 607 | 1,016, 1,123, 1,031; 950, 886, 941 | 2,640, 2,783, 2,483; 246, 201, 251 |
+| cluster, 8,000 | 1,866, 1,045, 1,565; 92, 149, 108 | 1,295, 783, 1,060; 184, 271, 200 | 3,481, 2,751, 2,305; 83, 95, 100 |
+| cluster, 10 | 122, 141, 121; 767, 683, 707 | 113, 151, 146; 1,015, 805, 848 | 207, 281, 279; 385, 323, 324 |
+
+| Server, wave | TypeScript, `de5420b3` | before | after |
+|---|---|---|---|
+| replay, 10,000 | 13,249, 15,881, 10,331; 109, 84, 121 | 7,692, 9,872, 7,516; 167, 140, 167 | 11,186, 10,789, 10,197; 130, 135, 126 |
+| replay, 10 | 2,715, 2,466, 2,424; 457, 487, 530 | 2,804, 2,234, 2,218; 520, 610, 622 | 2,394, 1,522, 2,229; 634, 803, 615 |
+| cluster, 8,000 | 2,484, 3,621, 2,218; 108, 92, 107 | 2,448, 2,040, 3,335; 206, 158, 134 | 3,089, 3,588, 4,090; 148, 130, 119 |
+| cluster, 10 | 343, 369, 292; 837, 773, 937 | 373, 318, 320; 808, 964, 998 | 387, 302, 358; 776, 1,024, 880 |
+
+**Python.** The comparison was the wrong suspect. A call costs about 700 µs with its connection and its thread, and 20,000 payouts went in 7,700 calls, because each submission woke a worker that took what was queued.
+
+| Change, by itself | Replay server |
+|---|---|
+| Collect requests until none has arrived for 0.2 ms (commit "Collect a burst of Python requests into one batch") | 768 calls and 3,445 payouts/s, in one run. It lost: a worker that holds the interpreter's lock stops the arrivals itself. |
+| **While a call is in progress, start a batch at most every 5 ms** | 533 calls in that run. With waves of 10,000, 4,553, 4,471 and 5,474 payouts/s. |
+| **One pattern for each canonical object**, in place of parsing, encoding again and checking each value; equal dictionaries skip the comparison | One check fell from 24 to 13 µs, and those rates rose to the table's. |
+
+An idle client still sends at once. The cost is up to 5 ms for a request that arrives during another call.
+
+**TypeScript.** The same pattern, Node's own base64 and one-shot hash, no sorting, and no replacer for a request without `null` were measured only together: 100 and 103 µs fell to 79 and 82, beside the release's 65 and 67.
+Decoding a response once, and not as a stream, gave 107, 111, 104 and 102 µs against 125, 121, 112 and 101. Keeping the request instead of parsing its text again saved about 5 µs, and was not taken, since it ignores `toJSON`.
+With large waves the client still uses about a quarter more CPU time than the release. Without any check of the receipt it was within 15 µs of the release, so most of the rest is the two objects and the hash. Small waves show no gain.
+
+Both parsers gave the same results as their predecessors for 150,000 random and mutated messages, of which 46,311 were valid.
