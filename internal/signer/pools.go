@@ -55,6 +55,10 @@ type pool struct {
 func (s *scheduler) setPool(settings *wire.PoolSettings) error {
 	target := s.pools[settings.PoolId]
 	if target == nil {
+		// The relay has not yet learned of the eviction. A new pool with this ID would repeat its sequence numbers.
+		if s.isEvicted[settings.PoolId] {
+			return nil
+		}
 		if len(s.pools) == maxPools || len(settings.Account) > maxAccountNameSize {
 			return fmt.Errorf("pool %d exceeds the limit of %d pools, or of %d bytes in an account name", settings.PoolId, maxPools, maxAccountNameSize)
 		}
@@ -102,6 +106,7 @@ func (s *scheduler) removeReservation(target *pool) {
 }
 
 func (s *scheduler) closePool(id uint64) {
+	delete(s.isEvicted, id)
 	if target := s.pools[id]; target != nil {
 		target.nonces.Close()
 		delete(s.pools, id)
@@ -182,6 +187,7 @@ func (s *scheduler) evictPools() {
 		if hasExcess && target.hadExcess {
 			totalSize -= size
 			s.closePool(target.id)
+			s.isEvicted[target.id] = true
 			s.sendEvent(&wire.SignerEvent{Body: &wire.SignerEvent_EvictedPool{EvictedPool: target.id}})
 		}
 		target.hadExcess = hasExcess

@@ -66,6 +66,8 @@ type scheduler struct {
 	virtualTime  time.Duration // the latest start time of a task
 	refillCount  int
 	isClosed     bool
+	// isEvicted holds the IDs of the evicted pools that the relay has not closed yet.
+	isEvicted map[uint64]bool
 	// reservedPools are the last that lacked the nonces of a job, oldest first.
 	reservedPools []*pool
 }
@@ -74,7 +76,7 @@ func (s *Signer) newScheduler(workerCount int, sendEvent func(*wire.SignerEvent)
 	created := &scheduler{
 		gate: s.gate, nonces: nonce.NewStore(nonceCapacity, s.signerKey), sendEvent: sendEvent, logger: s.logger, metrics: s.metrics,
 		refusalLog: rate.Sometimes{Interval: time.Second}, maxRefills: max(1, workerCount*3/4),
-		limits: defaultPoolLimits, pools: make(map[uint64]*pool), jobs: make(map[uint64]*job),
+		limits: defaultPoolLimits, pools: make(map[uint64]*pool), jobs: make(map[uint64]*job), isEvicted: make(map[uint64]bool),
 	}
 	created.hasWork.L = &created.mutex
 	return created

@@ -187,6 +187,28 @@ func TestPoolMemoryIsSharedByAccount(t *testing.T) {
 	}
 }
 
+func TestDepthThatCrossesAnEvictionReopensNoPool(t *testing.T) {
+	f := newFixture(t)
+	for poolID := range uint64(8) {
+		f.requestDepth(1+poolID, "gateways", maxDepth)
+		f.runTasks()
+	}
+	f.requestDepth(9, "other", maxDepth)
+	f.runTasks()
+	f.reclaimMemory(time.Now())
+	f.reclaimMemory(time.Now())
+	for _, poolID := range f.evicted {
+		f.requestDepth(poolID, "gateways", maxDepth)
+		if f.pools[poolID] != nil {
+			t.Errorf("the evicted pool %d is open again, expected its ID not to be reused", poolID)
+		}
+		f.closePool(poolID)
+	}
+	if len(f.evicted) == 0 || len(f.isEvicted) != 0 {
+		t.Errorf("%d pools were evicted and %d are remembered, expected some and none", len(f.evicted), len(f.isEvicted))
+	}
+}
+
 func TestReducedDepthsDoNotLetAnAccountAccumulateNonces(t *testing.T) {
 	f := newFixture(t)
 	for poolID := range uint64(5) {

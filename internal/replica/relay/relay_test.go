@@ -260,6 +260,9 @@ func TestPoolBelongsToOneConnectionPair(t *testing.T) {
 	}
 
 	f.signer.Send(&wire.SignerEvent{Body: &wire.SignerEvent_EvictedPool{EvictedPool: first.poolID}})
+	if command := f.receiveCommand(); command.GetClosePool() != first.poolID {
+		t.Errorf("got command %v, expected the eviction of pool %d to be confirmed", command, first.poolID)
+	}
 	replacementID := f.receiveCommand().GetSetPool().GetPoolId()
 	if response := first.receiveResponse(); response.GetClosedPool() != first.poolID || replacementID <= second.poolID {
 		t.Errorf("got %v and pool %d, expected pool %d to be replaced by a new one", response, replacementID, first.poolID)

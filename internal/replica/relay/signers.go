@@ -55,6 +55,7 @@ func (r *Relay) handleEvent(signer *signerLink, event *wire.SignerEvent) {
 			}
 		}
 	case *wire.SignerEvent_EvictedPool:
+		signer.conn.Send(&wire.SignerCommand{Body: &wire.SignerCommand_ClosePool{ClosePool: body.EvictedPool}})
 		if evicted := r.pools[body.EvictedPool]; evicted != nil && evicted.signer == signer {
 			r.removePool(evicted)
 			evicted.coordinator.updatePools()
