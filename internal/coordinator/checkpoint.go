@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 
+	"github.com/purlane/custody/internal/coordinator/scheduler"
 	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
@@ -12,7 +13,7 @@ import (
 // SignCheckpoint returns the log key's signature on body, the text of the
 // checkpoint cosigned, which has five cosignatures. It retries until ctx ends.
 func (c *Coordinator) SignCheckpoint(ctx context.Context, logKey *frost.GroupKey, body []byte, cosigned *wire.Checkpoint) ([]byte, error) {
-	task := c.StartLogTask(nil)
+	task := c.StartLogTask(nil, nil)
 	defer task.Close()
 	for {
 		kind, session, err := task.WaitForEvent(ctx)
@@ -30,8 +31,8 @@ func (c *Coordinator) SignCheckpoint(ctx context.Context, logKey *frost.GroupKey
 }
 
 // StartLogTask starts a task for one signature of the log key.
-func (c *Coordinator) StartLogTask(due <-chan struct{}) *Task {
-	return c.StartTask(TaskOptions{Holders: protocol.AllParties, Threshold: protocol.LogThreshold, NonceCount: 1, Due: due})
+func (c *Coordinator) StartLogTask(due <-chan struct{}, group *scheduler.Group) *Task {
+	return c.StartTask(TaskOptions{Holders: protocol.AllParties, Threshold: protocol.LogThreshold, NonceCount: 1, Due: due, Group: group})
 }
 
 // BuildLogJob returns the job of a log task's session. cosigned is nil while the

@@ -159,8 +159,3 @@ func (c *Coordinator) GetMaxTaskSize() int {
 
 // PrepareKey checks key ahead of its first signature.
 func (c *Coordinator) PrepareKey(key *frost.GroupKey) { c.verifier.PrepareKey(key) }
-
-// SetLoad limits the hedges.
-func (c *Coordinator) SetLoad(load scheduler.Load) {
-	c.stepScheduler(func(time.Time) { c.scheduler.SetLoad(load) })
-}

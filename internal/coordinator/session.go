@@ -57,7 +57,7 @@ func (s *Session) BuildPackage(items []frost.Item) (signingPackage []byte, err e
 func (s *Session) SendJobs(job *wire.Job) (byteCount int) {
 	c := s.task.coordinator
 	c.metrics.countSession(s.scheduled)
-	job.SessionId, job.Signers = s.scheduled.ID, uint32(s.Signers)
+	job.SessionId, job.Signers, job.IsRepeat = s.scheduled.ID, uint32(s.Signers), s.scheduled.Cause != scheduler.CauseFirst
 	signingPackage := job.SigningPackage
 	for _, member := range s.scheduled.Jobs {
 		conn := s.Conns[member.Party-1]

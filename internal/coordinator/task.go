@@ -18,6 +18,8 @@ type TaskOptions struct {
 	NonceCount int
 	// Due is closed once the parties can answer. It is nil if they can at once.
 	Due <-chan struct{}
+	// Group may be nil.
+	Group *scheduler.Group
 }
 
 // Task is work that needs one successful session. One goroutine calls its methods,
@@ -57,7 +59,7 @@ const (
 func (c *Coordinator) StartTask(options TaskOptions) *Task {
 	task := &Task{
 		coordinator: c,
-		scheduled:   scheduler.Task{Holders: options.Holders, Threshold: options.Threshold, NonceCount: options.NonceCount},
+		scheduled:   scheduler.Task{Holders: options.Holders, Threshold: options.Threshold, NonceCount: options.NonceCount, Group: options.Group},
 		due:         options.Due,
 		signal:      make(chan struct{}, 1),
 		sessions:    make(map[uint64]*Session),
@@ -74,10 +76,10 @@ func (c *Coordinator) StartTask(options TaskOptions) *Task {
 }
 
 func (t *Task) markDue() {
-	t.coordinator.mutex.Lock()
-	defer t.coordinator.mutex.Unlock()
-	t.due, t.dueAt = nil, time.Now()
-	t.coordinator.scheduler.MarkDue(t.dueAt, &t.scheduled)
+	t.coordinator.stepScheduler(func(now time.Time) {
+		t.due, t.dueAt = nil, now
+		t.coordinator.scheduler.MarkDue(now, &t.scheduled)
+	})
 }
 
 // WaitForEvent returns the next event and, except for EventDue, its session.

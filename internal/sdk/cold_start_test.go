@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/network/credit"
-	"github.com/purlane/custody/test/suite"
 )
 
 // measureColdStart returns the p99 of the first second of one client's load, at 80% of the capacity.
@@ -92,15 +91,4 @@ func TestGatewaysStartWithManyClientsOnSlowPartiesWithoutRefusal(t *testing.T) {
 	}
 	m.runLoad(8*time.Second, capacity)
 	requireNoRefusal(t, m, 2200*time.Millisecond)
-}
-
-// expectRefusal takes the results of the writes, and expects a refusal for as long as bug is open.
-func expectRefusal(t *testing.T, m *queueModel, bug suite.KnownBug) {
-	t.Helper()
-	suite.ExpectFailure(t, bug, func() error {
-		if count := m.takeResults().refusalCount; count > 0 {
-			return fmt.Errorf("got %d refusals, expected none", count)
-		}
-		return nil
-	})
 }

@@ -3,7 +3,6 @@ package sdk
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,8 +35,8 @@ type connection struct {
 	roundTrip, minRoundTrip time.Duration
 	// linkDelay is the field of credit.Demand.
 	linkDelay time.Duration
-	// state and takesEnvelopes are those of the latest pong.
-	state          clusterState
+	// grant and takesEnvelopes are those of the latest pong.
+	grant          credit.Grant
 	takesEnvelopes bool
 }
 
@@ -93,7 +92,7 @@ func newConnections(coordinator *coordinator.Coordinator, dispatcher *dispatcher
 func (c *connections) setConnection(now time.Time, id protocol.PartyID, conn *transport.Conn) {
 	c.mutex.Lock()
 	c.parties[id-1], c.ready = connection{conn: conn}, c.ready.Without(id)
-	c.reportClusterState()
+	c.reportGrant()
 	c.mutex.Unlock()
 	c.sendPings(now)
 }
@@ -116,6 +115,13 @@ func (c *connections) sendPings(now time.Time) {
 			c.traffic[i].unreadBytes.Store(0)
 		}
 	}
+	c.reportClasses(now)
+}
+
+// detectSilence reports the parties whose pings have become overdue.
+func (c *connections) detectSilence(now time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.reportClasses(now)
 }
 
@@ -144,36 +150,33 @@ func (c *connections) handlePong(now time.Time, id protocol.PartyID, pong *wire.
 	party.roundTrip, party.answeredPingSentAt, party.pingSentAt = now.Sub(party.pingSentAt), party.pingSentAt, time.Time{}
 	party.minRoundTrip = min(cmp.Or(party.minRoundTrip, party.roundTrip), party.roundTrip)
 	party.linkDelay = max(min(previousRoundTrip, party.roundTrip)-party.minRoundTrip, 0)
-	party.state = clusterState{credit.DecodeGrant(pong.GetGrant()), int(pong.GetOtherLoad().GetRequestCount())}
+	party.grant = credit.DecodeGrant(pong.GetGrant())
 	c.reportClasses(now)
-	c.reportClusterState()
+	c.reportGrant()
 }
 
-// reportClusterState requires the mutex.
-func (c *connections) reportClusterState() {
-	state := c.mergeStates()
-	if state.grant.Limit == 0 {
+// reportGrant requires the mutex.
+func (c *connections) reportGrant() {
+	grant := c.mergeGrants()
+	if grant.Limit == 0 {
 		// The gap also spaces the pings, which continue without a quorum.
-		state.grant.EnvelopeGap = c.dispatcher.cluster.Load().grant.EnvelopeGap
+		grant.EnvelopeGap = c.dispatcher.getGrant().EnvelopeGap
 	}
-	c.dispatcher.setClusterState(state)
-	c.metrics.requestLimit.Set(state.grant.Limit)
+	c.dispatcher.setGrant(grant)
+	c.metrics.requestLimit.Set(grant.Limit)
 }
 
-// mergeStates needs five ready parties, so that two faulty ones cannot move a value beyond
+// mergeGrants needs five ready parties, so that two faulty ones cannot move a value beyond
 // those of the honest ones. It requires the mutex.
-func (c *connections) mergeStates() clusterState {
+func (c *connections) mergeGrants() credit.Grant {
 	if c.ready.Count() < protocol.Quorum {
-		return clusterState{}
+		return credit.Grant{}
 	}
 	var grants []credit.Grant
-	var requestCounts []int
 	for _, id := range c.ready.ListMembers() {
-		grants = append(grants, c.parties[id-1].state.grant)
-		requestCounts = append(requestCounts, c.parties[id-1].state.otherRequestCount)
+		grants = append(grants, c.parties[id-1].grant)
 	}
-	slices.Sort(requestCounts)
-	return clusterState{credit.MergeGrants(grants), requestCounts[len(requestCounts)/2]}
+	return credit.MergeGrants(grants)
 }
 
 // classifyParties judges each party against the fifth fastest, so that at most two

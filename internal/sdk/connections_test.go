@@ -95,18 +95,18 @@ func TestBriefSilencesMakeNoPartyUnsteady(t *testing.T) {
 	}
 }
 
-func TestClusterStateNeedsFivePartiesAndIgnoresTwo(t *testing.T) {
-	honest := clusterState{credit.Grant{Limit: 5000}, 9000}
-	for _, falsified := range []clusterState{{}, {credit.Grant{Limit: 1e9, EnvelopeGap: time.Second, IsSaturated: true}, 1e9}} {
+func TestGrantNeedsFivePartiesAndIgnoresTwo(t *testing.T) {
+	honest := credit.Grant{Limit: 5000}
+	for _, falsified := range []credit.Grant{{}, {Limit: 1e9, EnvelopeGap: time.Second, IsSaturated: true}} {
 		c := connections{ready: protocol.NewPartySet(1, 2, 3, 4, 5)}
-		for i, reported := range []clusterState{falsified, honest, falsified, honest, honest} {
-			c.parties[i].state = reported
+		for i, reported := range []credit.Grant{falsified, honest, falsified, honest, honest} {
+			c.parties[i].grant = reported
 		}
-		if merged := c.mergeStates(); merged != honest {
+		if merged := c.mergeGrants(); merged != honest {
 			t.Errorf("got %+v, expected %+v", merged, honest)
 		}
 		c.ready = c.ready.Without(5)
-		if merged := c.mergeStates(); merged != (clusterState{}) {
+		if merged := c.mergeGrants(); merged != (credit.Grant{}) {
 			t.Errorf("four parties gave %+v, expected no grant", merged)
 		}
 	}

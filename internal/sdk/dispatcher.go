@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/purlane/custody/internal/coordinator/scheduler"
 	"github.com/purlane/custody/internal/network/credit"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
@@ -58,13 +57,6 @@ type release struct {
 	endedKind protocol.EnvelopeKind
 }
 
-// clusterState is what the pongs of the ready parties say together. Its grant.Limit is 0 unless there are five.
-type clusterState struct {
-	grant credit.Grant
-	// otherRequestCount is the number of open requests of all other clients.
-	otherRequestCount int
-}
-
 // dispatcher is the one goroutine that admits calls and merges them into envelopes.
 // Callers share no mutex with it: tens of thousands of them would form a convoy, and
 // the answers that make room for them would wait behind it.
@@ -79,15 +71,14 @@ type dispatcher struct {
 	isListening atomic.Bool
 	// isRecovering is passed on to the admission.
 	isRecovering atomic.Bool
-	// isBacklogged is whether calls wait for the cluster's capacity.
-	isBacklogged         atomic.Bool
-	inFlightRequestCount atomic.Int64
+	// hasWaiters is whether calls wait for admission.
+	hasWaiters atomic.Bool
 	// demandedCost is the cost of the calls that are in flight or wait.
 	demandedCost atomic.Int64
 	// isExcessive is the field of credit.Demand.
 	isExcessive atomic.Bool
-	// cluster is never nil.
-	cluster  atomic.Pointer[clusterState]
+	// grant is what the pongs of the ready parties say together. It is never nil, and its Limit is 0 unless there are five.
+	grant    atomic.Pointer[credit.Grant]
 	releases chan release
 
 	// The goroutine owns the fields below.
@@ -102,7 +93,7 @@ func newDispatcher(engine *Engine) *dispatcher {
 		releases: make(chan release, releaseQueueSize),
 		batchers: make(map[protocol.EnvelopeKind]*batcher),
 	}
-	d.cluster.Store(new(clusterState))
+	d.grant.Store(new(credit.Grant))
 	d.admission.maxWait = engine.config.CallTimeout - signingAllowance
 	for _, kind := range []protocol.EnvelopeKind{protocol.KindRequests, protocol.KindCancellations, protocol.KindLookups, protocol.KindAllowances, protocol.KindKeys} {
 		d.batchers[kind] = &batcher{jitter: rand.Float64()}
@@ -119,19 +110,25 @@ func (d *dispatcher) addCall(added *call) {
 	}
 }
 
-// setClusterState wakes the dispatcher only if a quorum has appeared. A later grant concerns only
+// setGrant wakes the dispatcher only if a quorum has appeared. A later grant concerns only
 // calls that wait, for which it has a timer.
-func (d *dispatcher) setClusterState(state clusterState) {
-	if previous := d.cluster.Swap(&state); previous.grant.Limit == 0 && state.grant.Limit > 0 {
+func (d *dispatcher) setGrant(grant credit.Grant) {
+	if previous := d.grant.Swap(&grant); previous.Limit == 0 && grant.Limit > 0 {
 		wait.SendSignal(d.wake)
 	}
 }
 
-func (d *dispatcher) getSigningLoad() scheduler.Load {
-	return scheduler.Load{
-		IsBacklogged: d.isBacklogged.Load(),
-		OthersRatio:  float64(d.cluster.Load().otherRequestCount) / float64(max(d.inFlightRequestCount.Load(), 1)),
+func (d *dispatcher) getGrant() credit.Grant { return *d.grant.Load() }
+
+func (d *dispatcher) getPingInterval() time.Duration {
+	return computePingInterval(d.getGrant(), d.hasWaiters.Load())
+}
+
+func computePingInterval(grant credit.Grant, hasWaiters bool) time.Duration {
+	if hasWaiters {
+		return busyPingInterval + grant.EnvelopeGap
 	}
+	return busyPingInterval + min(pingGapCount*grant.EnvelopeGap, credit.MaxEnvelopeGap)
 }
 
 func (d *dispatcher) releaseLoad(released release) {
@@ -175,7 +172,7 @@ func (d *dispatcher) applyRelease(now time.Time, released release) {
 
 // admitCalls passes the admitted calls to the batchers, and ends the refused ones.
 func (d *dispatcher) admitCalls(now time.Time) {
-	d.admission.grant, d.admission.isRecovering = d.cluster.Load().grant, d.isRecovering.Load()
+	d.admission.grant, d.admission.isRecovering = d.getGrant(), d.isRecovering.Load()
 	d.admission.hasMessageBacklog = d.engine.messages.hasBacklog()
 	withdrawn := d.withdrawn.takeCalls()
 	d.arrivedCount.Store(0)
@@ -201,10 +198,9 @@ func (d *dispatcher) admitCalls(now time.Time) {
 			decided.refuseCall(timeoutErr)
 		}
 	}
-	d.isBacklogged.Store(d.admission.isBacklogged(now))
 	d.isExcessive.Store(d.admission.isExcessive())
 	inFlight, waiting := d.admission.getInFlight(), d.admission.getWaiting()
-	d.inFlightRequestCount.Store(int64(inFlight.requestCount))
+	d.hasWaiters.Store(waiting.requestCount > 0)
 	d.demandedCost.Store(int64(math.Ceil(d.admission.getSpentCredits() + waiting.getCost())))
 	d.engine.metrics.inFlightRequests.Set(float64(inFlight.requestCount))
 	d.engine.metrics.waitingRequests.Set(float64(waiting.requestCount))

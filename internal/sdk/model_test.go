@@ -55,9 +55,9 @@ type modelClient struct {
 	// rates is in requests a second, and arrivals accumulates it until a call arrives.
 	rates    [classCount]int
 	arrivals [classCount]float64
-	// nextGrant takes effect at pongAt, and the next ping is sent at pingAt.
+	// nextGrant takes effect at pongAt, and the latest ping was sent at pingedAt.
 	grant, nextGrant credit.Grant
-	pongAt, pingAt   time.Time
+	pongAt, pingedAt time.Time
 	// holdsSubmissions makes the client ignore its grant, and never release a submission.
 	holdsSubmissions bool
 	// roundTripError is added to the round trip that the client states.
@@ -131,6 +131,7 @@ func (m *queueModel) commitEnvelopes() {
 		m.committing[0].ticket.MarkCommitted(m.now.Add(-m.roundTrip), 0)
 		switch committed := m.committing[0]; {
 		case committed.owner.holdsSubmissions:
+			committed.ticket.CloseJob(m.now.Add(-m.roundTrip), committed.sentAt)
 		case m.readDelay > 0 && committed.items[0].call.getClass() == classRead:
 			m.reading = append(m.reading, committed)
 		default:
@@ -155,6 +156,7 @@ func (m *queueModel) answerEnvelopes(work float64) {
 			return
 		}
 		m.spareWork -= neededWork
+		next.ticket.CloseJob(m.now.Add(-m.roundTrip), next.sentAt)
 		next.ticket.Close(m.now, true)
 		next.owner.admission.releaseLoad(m.now, class, done, true)
 		next.owner.admission.envelopeCount--
@@ -174,11 +176,11 @@ func (m *queueModel) exchangePing(client *modelClient) {
 	if !m.now.Before(client.pongAt) {
 		client.grant = client.nextGrant
 	}
-	if !m.now.Before(client.pingAt) {
+	if !m.now.Before(client.pongAt) && m.now.Sub(client.pingedAt) >= computePingInterval(client.grant, client.admission.getWaiting().requestCount > 0) {
 		demand := credit.Demand{Cost: client.admission.getSpentCredits() + client.admission.getWaiting().getCost(), RoundTrip: m.roundTrip + client.roundTripError, LinkDelay: m.linkDelay}
 		demand.IsExcessive = client.admission.isExcessive()
 		client.nextGrant = client.account.ComputeGrant(m.now, demand)
-		client.pongAt, client.pingAt = m.now.Add(m.roundTrip), m.now.Add(max(m.roundTrip, busyPingInterval+client.grant.EnvelopeGap))
+		client.pongAt, client.pingedAt = m.now.Add(m.roundTrip), m.now
 	}
 	client.admission.isRecovering = m.isRecovering
 	switch {
@@ -239,6 +241,7 @@ func (m *queueModel) sendEnvelopes(client *modelClient) {
 			size := measureItems(items)
 			ticket := client.account.OpenTicket(m.now, size.requestCount, size.byteCount+size.responseByteCount)
 			ticket.MarkSubmitted(m.now, m.intakeDuration)
+			ticket.OpenJob()
 			m.committing = append(m.committing, &modelEnvelope{client, items, m.now, ticket})
 			client.admission.envelopeCount++
 			m.envelopeCount++

@@ -14,8 +14,12 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 )
 
-// busyPingInterval separates the pings while calls are in progress. The granted envelope gap is added.
-const busyPingInterval = 25 * time.Millisecond
+const (
+	// busyPingInterval separates the checks of the parties while calls are in progress, and the pings of a sole client.
+	busyPingInterval = 25 * time.Millisecond
+	// Among many clients, a client whose calls do not wait for credits pings once in pingGapCount envelope gaps.
+	pingGapCount = 5
+)
 
 // submissionTable holds the submissions in flight.
 type submissionTable struct {
@@ -127,10 +131,15 @@ func (e *Engine) handleResponse(current *epoch, id protocol.PartyID, response *w
 // monitorParties pings the parties, gives the unordered envelopes to those that lack
 // them, and ends the work of callers that have left, until the Engine is closed.
 func (e *Engine) monitorParties() {
-	for wait.SleepFor(e.ctx, busyPingInterval+e.dispatcher.cluster.Load().grant.EnvelopeGap) == nil {
+	var pingedAt time.Time
+	for wait.SleepFor(e.ctx, busyPingInterval) == nil {
 		now, current := time.Now(), e.epoch.Load()
-		current.connections.sendPings(now)
-		current.coordinator.SetLoad(e.dispatcher.getSigningLoad())
+		if now.Sub(pingedAt) < e.dispatcher.getPingInterval() {
+			current.connections.detectSilence(now)
+		} else {
+			pingedAt = now
+			current.connections.sendPings(now)
+		}
 		recipients := current.connections.listEnvelopeRecipients()
 		hasAbandonedCall := e.submissions.hasAbandonedCall.Swap(false)
 		open := e.submissions.listSubmissions()

@@ -236,7 +236,29 @@ func TestSaturatedClientWithAnUnderstatedRoundTripCausesNoRefusal(t *testing.T) 
 }
 
 func TestDistantClientIsNotRefusedBesideASaturatedNearOne(t *testing.T) {
-	expectRefusal(t, runBesideSaturatedClient(400*time.Millisecond), suite.KnownBug{Name: "distant-client-beside-saturated-one"})
+	requireNoRefusal(t, runBesideSaturatedClient(400*time.Millisecond), time.Second)
+}
+
+func TestDistantClientIsNotRefusedBesideAnOverloadWithAnUnderstatedRoundTrip(t *testing.T) {
+	m := newQueueModel(2)
+	m.roundTrip, m.baseLatency = 400*time.Millisecond, 500*time.Millisecond
+	distant, faulty := m.clients[0], m.clients[1]
+	distant.rates[classWrite], faulty.rates[classWrite], faulty.roundTripError = 12_000, 90_000, time.Millisecond-m.roundTrip
+	m.runLoad(20*time.Second, 45_000)
+	if count, answerCount := distant.refusalCounts[classWrite], m.takeResults().answerCounts[0]; count != 0 || answerCount < 19*12_000 {
+		t.Errorf("the distant client got %d refusals and %d answers, expected none and all", count, answerCount)
+	}
+}
+
+// The party's memory bounds the grants before any queue is long.
+func TestOverloadOfALargeClusterByManyClientsKeepsPromisedLatency(t *testing.T) {
+	const capacity = 160_000
+	m := newQueueModel(400)
+	m.baseLatency, m.intakeDuration = 800*time.Millisecond, 8*time.Millisecond
+	m.runWrites(8*time.Second, 2*capacity, capacity)
+	m.takeResults()
+	m.runLoad(4*time.Second, capacity)
+	requireGoodput(t, m, 4*capacity/2, 2*time.Second-1)
 }
 
 func TestClientBelowItsShareIsNotRefusedDuringAnOverload(t *testing.T) {
@@ -315,17 +337,33 @@ func TestSubmitterThatKeepsSubmissionsOpenCausesNoRefusal(t *testing.T) {
 	}
 }
 
-func TestManyClientsSendFewEnvelopes(t *testing.T) {
+// runManyClients runs 12,000 payouts a second, and returns the envelopes a second.
+func runManyClients(m *queueModel) int {
+	m.envelopeCost = credit.EnvelopeCost
+	for i, client := range m.clients {
+		client.arrivals[classWrite] = float64(i % callLoad.requestCount) // The calls do not arrive in lockstep.
+	}
+	m.runWrites(10*time.Second, 12_000, 45_000)
+	return m.envelopeCount / 10
+}
+
+func TestManyClientsSendFewEnvelopesToBusyProcessors(t *testing.T) {
 	for _, clientCount := range []int{120, 400} {
 		m := newQueueModel(clientCount)
-		m.envelopeCost = credit.EnvelopeCost
-		for i, client := range m.clients {
-			client.arrivals[classWrite] = float64(i % callLoad.requestCount) // The calls do not arrive in lockstep.
-		}
-		m.runWrites(10*time.Second, 12_000, 45_000)
-		if rate := m.envelopeCount / 10; rate > 1100 {
+		m.intakeDuration = 8 * time.Millisecond
+		if rate := runManyClients(m); rate > 1100 {
 			t.Errorf("%d clients sent %d envelopes a second, expected at most 1,100", clientCount, rate)
 		}
 		requireNoRefusal(t, m, time.Second, clientCount)
+	}
+}
+
+func TestManyClientsHardlyWaitForIdleProcessors(t *testing.T) {
+	for _, clientCount := range []int{120, 400} {
+		m := newQueueModel(clientCount)
+		runManyClients(m)
+		m.takeResults()
+		m.runLoad(5*time.Second, 45_000)
+		requireNoRefusal(t, m, m.baseLatency+120*time.Millisecond, clientCount)
 	}
 }

@@ -25,7 +25,7 @@ func (s *submission) signTreeHead() {
 	if err != nil {
 		return
 	}
-	task := s.epoch.coordinator.StartLogTask(s.ordered)
+	task := s.epoch.coordinator.StartLogTask(s.ordered, &s.group)
 	defer task.Close()
 	for {
 		kind, session, err := task.WaitForEvent(s.ctx)
@@ -142,7 +142,7 @@ func (s *submission) runSigningTask(positions []uint32, holders protocol.PartySe
 		defer release()
 	}
 	task := s.epoch.coordinator.StartTask(coordinator.TaskOptions{
-		Holders: holders, Threshold: protocol.PayoutThreshold, NonceCount: len(positions), Due: s.ordered,
+		Holders: holders, Threshold: protocol.PayoutThreshold, NonceCount: len(positions), Due: s.ordered, Group: &s.group,
 	})
 	proven, signatures := s.obtainSignatures(task, positions)
 	task.Close()

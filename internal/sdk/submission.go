@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/coordinator"
+	"github.com/purlane/custody/internal/coordinator/scheduler"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/platform/wait"
@@ -19,6 +20,10 @@ const (
 	maxResendDelay = time.Second
 )
 
+// Among many clients, a release waits to share a packet with the next envelope. An earlier party counts
+// that wait as queueing, so maxReleaseDelay is below the delay at which it reports saturation.
+const maxReleaseDelay = 100 * time.Millisecond
+
 // A submission gets an envelope ordered and its positions resolved, within one epoch.
 type submission struct {
 	*envelope
@@ -27,6 +32,8 @@ type submission struct {
 	frame []byte
 	// keys holds the key of each position that is being signed.
 	keys []*signingKey
+	// group is that of all signing tasks.
+	group scheduler.Group
 	// ctx ends with the envelope or the epoch, and stops the workers.
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -166,11 +173,12 @@ func (s *submission) sendJobs(session *coordinator.Session, job *wire.Job) {
 // releaseEnvelope lets the parties forget the submission.
 func (s *submission) releaseEnvelope() {
 	release := transport.Marshal(&wire.ClientRequest{Body: &wire.ClientRequest_Release{Release: s.id}})
+	maxDelay := min(2*s.engine.dispatcher.getGrant().EnvelopeGap, maxReleaseDelay)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, conn := range s.conns {
 		if conn != nil {
-			conn.SendFrame(release)
+			conn.SendDeferredFrame(release, maxDelay)
 		}
 	}
 }

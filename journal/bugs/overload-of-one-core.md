@@ -64,3 +64,6 @@ The last variant passes the model and is the most promising. It was not adopted,
 **What remains.** The work that enters before a party notices any wait, 2,200 to 3,300 credits, meets cold caches and empty nonce pools. When compilers and other tests shared the cluster's core, 8 of 26 runs had 2.0 to 2.5 s, mostly from that first round. Beside a whole test suite, five of seven runs exceeded 2 s, and all seven of the earlier rule.
 
 **Tests.** `TestOverloadThatEntersBeforeAnyWaitKeepsPromisedLatency` shows the first round in the model. `TestOverloadOfOneCoreKeepsPromisedLatencyFromItsOnset`, whose party waits from the start, had a p99 of 2.36 s and now passes. `TestOnlyAnExcessiveDemandAtAStarvedPartyLowersTheGrant` and `TestPausedHostsCauseNoRefusalOfASmallLoad` keep the fix from other loads.
+
+**The wait for processors faded.** The model's 4.7 s had another cause than the first round. While that round used all credits, no envelope arrived, so the measured wait for processors decayed to 0, and slow start granted 2,600 credits again.
+The measurement now keeps its value for 2 s without samples. The model's p99 fell to 2.58 s, which is the first round alone. Real processes showed no gain: 1,602 to 1,994 ms in four runs, against 1,450 to 1,936.

@@ -3,6 +3,8 @@
 // and sees no cryptographic value. The host reports events, and calls Schedule after them and at
 // its deadline.
 //
+// The tasks of one envelope form a Group, whose first sessions need only five parties in all.
+//
 // # Faulty parties
 //
 // Each party is compared with the fifth fastest, which two faulty parties cannot make faster or
@@ -18,8 +20,8 @@
 //   - If a share, a proof or a nonce commitment is invalid, the party is excluded, and all its
 //     sessions are replaced.
 //
-// After a fault a party is avoided for minEjection, or for minExclusion after invalid data. That
-// time doubles with each repetition. The party then gets one job at a time, and more as it answers
+// After a fault a party is avoided for minEjection or a multiple of its delay, or for minExclusion
+// after invalid data. That time doubles with each repetition. The party then gets one job at a time, and more as it answers
 // them.
 //
 // # Hedges
@@ -28,17 +30,12 @@
 // because a late party may be honest. A job is late once it lags by more than the slack, which is
 // minSlack plus a multiple of the fifth fastest party's lag.
 //
-// Hedges may use hedgeRate nonces a second. Two kinds of session are replaced regardless: one that
-// waits for a silent or excluded party, and one that is overdueSlackFactor times the slack old.
-// That bounds the delay from a party that trickles its results.
-//
-// On saturated machines each party is late or silent in turn, and hedges would take the capacity
-// that it lacks. The parties count as saturated while calls wait for capacity, or while the load
-// exceeds heavyRate and the lags of three parties scatter, which two faulty ones cannot cause. The
-// rate of hedges is then zero, and a silent party's session is replaced only once it is late.
+// Hedges have a budget, which is a share of the coordinator's own first sessions. So they take little
+// of the capacity of saturated machines, on which each party is late or silent in turn. Beyond the
+// budget, a session is replaced only if it is overdue, or waits for a party that is excluded or has been
+// unavailable for a while. The age at which it is overdue grows with the debt, up to a bound.
 //
 // If only one faulty party is known, a hedge may pick the second. So the scheduler starts enough
 // sessions that one avoids any second faulty party: three for a payout key with seven holders, five
-// with six holders, and six for the log key. These extra sessions are limited to 1/guardShare of
-// the work.
+// with six holders, and six for the log key. These extra sessions have a budget of their own.
 package scheduler

@@ -2,67 +2,65 @@ package scheduler
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
 const (
-	// Hedges may take hedgeRate nonces a second. The rate is fixed so that it
-	// never delays a hedge at the load for which latency is promised.
-	hedgeRate  = 12000
-	hedgeBurst = 8192
-	// overdueSlackFactor times the slack is the age at which a session is replaced
-	// beyond hedgeRate. It bounds the delay from a party that trickles results.
+	// Hedges may cost 1/hedgeShare of the first sessions, and the sessions that guard against a second faulty party
+	// 1/guardShare. On saturated machines each party is late in turn, and both together then take a tenth of the capacity.
+	hedgeShare = 16
+	guardShare = 24
+	// Each kind may run ahead of its share by a burst: minBurst and the cost of the first sessions within burstDecayTime.
+	minBurst       = 6 * sessionOverhead
+	burstDecayTime = 300 * time.Millisecond
+	// Beyond the burst, a session is replaced only at overdueSlackFactor times the slack for each burst of debt. That bounds
+	// the delay from a party that trickles results. maxDebtFactor bounds the time to repay the debt.
 	overdueSlackFactor = 3
-
-	// Above heavyRate requests a second, a quorum lacks capacity if its lags have scattered by more than
-	// maxIdleJitter within scatterMemory. demandDecayTime is long enough that the backlog of a stall is no such rate.
-	heavyRate       = 2 * hedgeRate
-	maxIdleJitter   = minSlack / 3
-	scatterMemory   = 500 * time.Millisecond
-	demandDecayTime = 4 * time.Second
+	maxDebtFactor      = 4
+	// No debt extends the age of an overdue session beyond maxDebtAge. A party that is unavailable for that long is not just busy.
+	maxDebtAge = 250 * time.Millisecond
 )
 
-// Load decides how many hedges the parties can afford.
-type Load struct {
-	// IsBacklogged means that work waits for the parties' capacity.
-	IsBacklogged bool
-	// OthersRatio is the work of all other coordinators divided by this one's. They
-	// share hedgeRate in that proportion.
-	OthersRatio float64
+// hedgeBudget bounds the extra sessions by the coordinator's own first ones, so it needs no estimate of the
+// parties' capacity or of the other coordinators. All costs are in nonces.
+type hedgeBudget struct {
+	// hedgeDebt and guardDebt are the costs by which each kind exceeds its share.
+	hedgeDebt, guardDebt float64
+	// recentCost is the decaying sum of the first sessions' costs, as of updatedAt.
+	recentCost float64
+	updatedAt  time.Time
 }
 
-// SetLoad replaces the zero Load of a new scheduler.
-func (s *Scheduler) SetLoad(load Load) { s.load = load }
+func (b *hedgeBudget) getBurst() float64 { return minBurst + b.recentCost }
 
-func (s *Scheduler) recordDemand(now time.Time, nonceCount int) {
-	decay := math.Exp(-float64(now.Sub(s.demandedAt)) / float64(demandDecayTime))
-	s.demandRate, s.demandedAt = decay*s.demandRate+float64(nonceCount)/demandDecayTime.Seconds(), now
+func (b *hedgeBudget) recordFirstSession(now time.Time, task *Task) {
+	cost := float64(task.getCost())
+	b.recentCost, b.updatedAt = b.recentCost*math.Exp(-now.Sub(b.updatedAt).Seconds()/burstDecayTime.Seconds())+cost, now
+	b.hedgeDebt = min(max(b.hedgeDebt-cost/hedgeShare, 0), maxDebtFactor*b.getBurst())
+	b.guardDebt = min(max(b.guardDebt-cost/guardShare, 0), maxDebtFactor*b.getBurst())
 }
 
-// lacksCapacity reports whether jobs wait for processors or links. Each party is then late or silent in
-// turn, and a hedge takes the capacity that it lacks. Two faulty parties cannot raise the quorum's jitter.
-func (s *Scheduler) lacksCapacity() bool {
-	isHeavy := s.demandRate*(1+s.load.OthersRatio) > heavyRate
-	return s.load.IsBacklogged || isHeavy && s.inspectedAt.Sub(s.scatteredAt) < scatterMemory
-}
-
-// chargeHedge reports whether the spare capacity and hedgeRate allow a hedge of task.
-func (s *Scheduler) chargeHedge(now time.Time, task *Task) bool {
-	cost := min(float64(task.getCost())*(1+s.load.OthersRatio), hedgeBurst)
-	return !s.lacksCapacity() && s.hedgeLimiter.AllowN(now, int(cost))
-}
-
-// needsReplacement reports whether each session of task is overdue, or waits for a party that is excluded
-// or silent. Without spare capacity a pause in a party's responses is usual, so its session must also be late.
-func (s *Scheduler) needsReplacement(now time.Time, task *Task) bool {
-	for _, session := range task.sessions {
-		age, failed := session.getAge(now), s.assessment.absent
-		if s.lacksCapacity() && age <= s.assessment.slack {
-			failed &= s.available
-		}
-		if session.pendingSigners&failed == 0 && age <= overdueSlackFactor*s.assessment.slack {
-			return false
-		}
+// chargeGuard reports whether the budget allows another session of task against a second faulty party.
+func (b *hedgeBudget) chargeGuard(task *Task) bool {
+	if max(b.guardDebt, b.hedgeDebt) >= b.getBurst() {
+		return false
 	}
+	b.guardDebt += float64(task.getCost())
+	return true
+}
+
+// chargeHedge reports whether task, whose sessions all wait for a late party, gets another now.
+func (s *Scheduler) chargeHedge(now time.Time, task *Task) bool {
+	debtFactor := min(s.budget.hedgeDebt/s.budget.getBurst(), maxDebtFactor)
+	minOverdueAge := overdueSlackFactor * s.assessment.slack
+	overdueAge := max(minOverdueAge, min(time.Duration(debtFactor*float64(minOverdueAge)), maxDebtAge))
+	mayFinish := func(session *Session) bool {
+		return session.pendingSigners&s.assessment.failed == 0 && session.getAge(now) <= overdueAge
+	}
+	if debtFactor >= 1 && slices.ContainsFunc(task.sessions, mayFinish) {
+		return false
+	}
+	s.budget.hedgeDebt += float64(task.getCost())
 	return true
 }

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -10,12 +11,14 @@ import (
 )
 
 const (
-	// minSlack covers scheduling noise.
-	minSlack = 15 * time.Millisecond
+	// minSlack covers scheduling noise. A hedge takes a round trip itself, so an earlier one would gain little.
+	minSlack = 25 * time.Millisecond
 	// A party is avoided for at least minEjection after a fault that can be an
 	// accident, and for at least minExclusion after invalid data.
 	minEjection  = 500 * time.Millisecond
 	minExclusion = 15 * time.Second
+	// A late party is also avoided for lateEjectionFactor times the age of its result, and so until it would stall again.
+	lateEjectionFactor = 3
 )
 
 // FaultKind is the value of a metric label.
@@ -63,9 +66,11 @@ type party struct {
 	// so that a party that returns from a penalty can delay only a few tasks.
 	credit        int
 	lastSessionID uint64
-	// lag is the age of a job at its result, and jitter the distance of such an age from the mean.
-	lag, jitter         health.Estimator
+	// lag is the age of a job at its result.
+	lag                 health.Estimator
 	ejection, exclusion health.Ejection
+	// unavailableAt is the first inspection that found the party unavailable, or zero.
+	unavailableAt time.Time
 }
 
 // findDeepestPool returns nil unless a pool can spend nonceCount nonces on one job.
@@ -167,9 +172,9 @@ type assessment struct {
 	// usable holds the parties that may get a session, and preferred those of them
 	// that get it first. Each has five members if five parties are available.
 	usable, preferred protocol.PartySet
-	// absent holds the parties that are unavailable or excluded. failing adds those
-	// that have a job that is twice as old as slack.
-	absent, failing protocol.PartySet
+	// failed holds the parties that are excluded, or have been unavailable for maxDebtAge. failing
+	// adds the other unavailable ones, and those that have a job that is twice as old as slack.
+	failed, failing protocol.PartySet
 }
 
 // inspectParties judges each party against the fifth fastest. So at most two are
@@ -178,19 +183,23 @@ type assessment struct {
 func (s *Scheduler) inspectParties(now time.Time) {
 	oldestAges := s.findOldestAges(now)
 	usable := s.removePenalized(now, s.available, func(p *party) *health.Ejection { return &p.exclusion })
-	var lags, jitters [protocol.PartyCount]time.Duration
+	var lags [protocol.PartyCount]time.Duration
 	for i := range lags {
-		lags[i], jitters[i] = health.InfiniteLatency, s.parties[i].jitter.GetMean()
+		lags[i] = health.InfiniteLatency
 		if usable.Contains(protocol.PartyID(i + 1)) {
 			lags[i] = max(s.parties[i].lag.GetMean(), oldestAges[i])
 		}
 	}
 	slack := minSlack + health.SelectQuorumLatency(lags)*3/2
-	if health.SelectQuorumLatency(jitters) > maxIdleJitter {
-		s.scatteredAt = now
+	failing := protocol.AllParties &^ usable
+	failed := failing & s.available
+	for id := protocol.PartyID(1); id.IsValid(); id++ {
+		if p := s.getParty(id); s.available.Contains(id) {
+			p.unavailableAt = time.Time{}
+		} else if p.unavailableAt = cmp.Or(p.unavailableAt, now); now.Sub(p.unavailableAt) >= maxDebtAge {
+			failed = failed.With(id)
+		}
 	}
-	absent := protocol.AllParties &^ usable
-	failing := absent
 	for _, id := range usable.ListMembers() {
 		if oldestAges[id-1] > 2*slack {
 			failing = failing.With(id)
@@ -203,7 +212,7 @@ func (s *Scheduler) inspectParties(now time.Time) {
 		}
 	}
 	preferred := s.removePenalized(now, usable, func(p *party) *health.Ejection { return &p.ejection })
-	s.inspectedAt, s.assessment = now, assessment{slack, usable, preferred, absent, failing}
+	s.inspectedAt, s.assessment = now, assessment{slack, usable, preferred, failed, failing}
 }
 
 // findOldestAges returns the age of each party's oldest unanswered job. It forgets

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
@@ -25,6 +23,8 @@ type Task struct {
 	Threshold int
 	// NonceCount is the number of nonces that each member of a session spends.
 	NonceCount int
+	// Group is nil, or shared by the tasks whose results are needed together.
+	Group *Group
 
 	// dueAt is zero until the members can answer.
 	dueAt     time.Time
@@ -39,6 +39,16 @@ type Task struct {
 	// earlyRefusers have refused before dueAt. That is correct if the outcome leaves nothing to
 	// sign, so it counts as a fault only once other parties have done the task.
 	earlyRefusers protocol.PartySet
+}
+
+// Group makes the first sessions of its tasks choose the same parties. A receipt so waits for five, and not for all seven.
+type Group struct{ signers protocol.PartySet }
+
+func (g *Group) getSigners() protocol.PartySet {
+	if g == nil {
+		return 0
+	}
+	return g.signers
 }
 
 // Cause says why a session was started.
@@ -100,16 +110,8 @@ type Scheduler struct {
 	// sessions holds, by ID, those with pending signers.
 	sessions      map[uint64]*Session
 	lastSessionID uint64
-	// hedgeLimiter and guardBudget are in nonces.
-	hedgeLimiter *rate.Limiter
-	guardBudget  int
-	load         Load
-	faults       []Fault
-	// demandRate is the decaying mean of the first sessions' nonces a second, as of demandedAt.
-	demandRate float64
-	demandedAt time.Time
-	// scatteredAt is the latest time at which the quorum's jitter exceeded maxIdleJitter.
-	scatteredAt time.Time
+	budget        hedgeBudget
+	faults        []Fault
 
 	available protocol.PartySet
 	// inspectedAt is when assessment was made.
@@ -119,7 +121,7 @@ type Scheduler struct {
 
 // New returns a scheduler to which no party is available.
 func New() *Scheduler {
-	return &Scheduler{sessions: make(map[uint64]*Session), hedgeLimiter: rate.NewLimiter(hedgeRate, hedgeBurst), guardBudget: maxGuardBudget}
+	return &Scheduler{sessions: make(map[uint64]*Session)}
 }
 
 // AddTask queues task. Its first session starts as soon as there are nonces.
@@ -128,7 +130,7 @@ func (s *Scheduler) AddTask(task *Task) {
 	s.tasks = append(s.tasks, task)
 }
 
-// MarkDue starts timing the members of task: its requests are now in the log.
+// MarkDue starts timing the members of task: its requests are now in the log. The host then calls Schedule.
 func (s *Scheduler) MarkDue(now time.Time, task *Task) { task.dueAt = now }
 
 // RemoveTask ends a task that is finished or abandoned. If it was due, its pending
@@ -150,9 +152,9 @@ func (s *Scheduler) HandleResult(now time.Time, id protocol.PartyID, sessionID u
 	if age := session.getAge(now); age > 0 && !isRefusal {
 		// The results that queue up during a pause must not raise the estimate.
 		if age <= s.assessment.slack {
-			p := s.getParty(id)
-			p.lag.AddSample(age)
-			p.jitter.AddSample((age - p.lag.GetMean()).Abs())
+			s.getParty(id).lag.AddSample(age)
+		} else if !s.assessment.usable.Contains(id) {
+			s.getParty(id).ejection.Eject(now, max(lateEjectionFactor*age, minEjection))
 		}
 		if state, _ := s.GetHealth(now, id); state == Healthy {
 			s.getParty(id).credit += session.Task.getCost()
@@ -218,11 +220,12 @@ func (s *Scheduler) Schedule(now time.Time) Output {
 			output.NeededNonceCount = max(output.NeededNonceCount, task.NonceCount)
 			output.Sessions = append(output.Sessions, s.startSessions(now, task, &depleted)...)
 		}
+		// No job can become late before its task is due.
+		if !task.dueAt.IsZero() || s.isBlocked(now, task) {
+			output.Deadline = s.inspectedAt.Add(inspectionInterval)
+		}
 	}
 	output.Faults, s.faults = s.faults, nil
-	if len(s.tasks) > 0 {
-		output.Deadline = s.inspectedAt.Add(inspectionInterval)
-	}
 	return output
 }
 

@@ -271,7 +271,6 @@ func TestCoordinatorsShareTheHedgeBudget(t *testing.T) { checkHedgeBudget(t, 10)
 func checkHedgeBudget(t *testing.T, coordinatorCount int) {
 	m, random := newModel(t), rand.New(rand.NewPCG(1, 0))
 	m.taskSize = 1000 / coordinatorCount
-	m.SetLoad(Load{OthersRatio: float64(coordinatorCount - 1)})
 	// On a saturated machine, each party in turn takes a few times as long as the others.
 	for range 60 {
 		for id := range m.behaviors {
@@ -290,26 +289,13 @@ func checkHedgeBudget(t *testing.T, coordinatorCount int) {
 	}
 }
 
-func TestBacklogStopsTheHedgesOfPartiesThatAreOnlyLate(t *testing.T) {
-	m := newModel(t)
-	m.runLoad(300 * time.Millisecond)
-	m.SetLoad(Load{IsBacklogged: true})
-	m.behaviors[1].delay = 4 * oneWayDelay
-	m.runLoad(time.Second)
-	m.requireCompletion(5 * oneWayDelay)
-	if len(m.sessionCounts) != 1 {
-		t.Errorf("got sessions %v, expected only first ones", m.sessionCounts)
-	}
-}
-
 func TestEmptyBudgetDelaysAHedgeOnlyUntilItIsOverdue(t *testing.T) {
 	for _, delay := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, never} {
 		m := newModel(t)
 		m.runLoad(300 * time.Millisecond)
 		m.behaviors[1].delay, m.behaviors[2].delay = delay, delay
 		for range 200 {
-			m.guardBudget = 0
-			m.hedgeLimiter.SetBurstAt(m.now, 0)
+			m.budget.hedgeDebt = m.budget.getBurst()
 			m.runLoad(10 * time.Millisecond)
 		}
 		const slack = minSlack + 3*oneWayDelay
@@ -332,15 +318,15 @@ func (m *model) runStarvedLoad(duration time.Duration) {
 	m.SetAvailable(protocol.AllParties)
 }
 
-func TestScatteredLagsStopTheHedgesOnlyAtAHeavyLoad(t *testing.T) {
-	for taskSize, isHeavy := range map[int]bool{120: false, 600: true} {
+func TestStarvedPartiesCauseFewExtraSessionsAtAnyLoad(t *testing.T) {
+	for _, taskSize := range []int{3, 120, 600} {
 		m := newModel(t)
 		m.taskSize = taskSize
 		m.runStarvedLoad(4 * time.Second)
 		clear(m.sessionCounts)
 		m.runStarvedLoad(6 * time.Second)
-		if hedgeShare := float64(m.sessionCounts[CauseHedge]) / float64(m.sessionCounts[CauseFirst]); isHeavy && hedgeShare > 0.05 || !isHeavy && hedgeShare < 0.3 {
-			t.Errorf("tasks of %d nonces got sessions %v, expected at most 5%% hedges at a heavy load, and at least 30%% otherwise", taskSize, m.sessionCounts)
+		if hedgeShare := float64(m.sessionCounts[CauseHedge]) / float64(m.sessionCounts[CauseFirst]); hedgeShare > 0.12 {
+			t.Errorf("tasks of %d nonces got sessions %v, expected at most 12%% hedges", taskSize, m.sessionCounts)
 		}
 	}
 }
@@ -357,20 +343,37 @@ func TestTwoErraticPartiesCannotStopTheHedgesOfAHeavyLoad(t *testing.T) {
 	m.runLoad(time.Second)
 	const slack = minSlack + 3*oneWayDelay/2
 	m.requireCompletion(slack + 2*oneWayDelay)
-	if m.lacksCapacity() {
-		t.Errorf("the quorum's jitter exceeded %s at %s, expected two parties to have no effect", maxIdleJitter, m.scatteredAt)
-	}
 }
 
-func TestBacklogDelaysTheReplacementOfASilentPartyOnlyUntilItIsLate(t *testing.T) {
+func TestStallerThatAnswersInBurstsCostsOneHedge(t *testing.T) {
 	m := newModel(t)
-	m.runLoad(300 * time.Millisecond)
-	m.SetLoad(Load{IsBacklogged: true})
-	m.behaviors[1].delay, m.behaviors[2].delay = never, never
-	m.SetAvailable(protocol.AllParties.Without(1).Without(2))
-	m.runLoad(time.Second)
+	m.SetAvailable(protocol.AllParties.Without(7))
+	for range 6 {
+		for _, delay := range []time.Duration{0, 1500 * time.Millisecond} {
+			m.behaviors[4].delay = delay
+			m.runLoad(1500 * time.Millisecond)
+		}
+	}
 	const slack = minSlack + 3*oneWayDelay
 	m.requireCompletion(slack + inspectionInterval + 2*oneWayDelay)
+}
+
+func TestTasksOfOneGroupNeedOnlyFiveParties(t *testing.T) {
+	m := newModel(t)
+	for round := range 70 {
+		group, thresholds := new(Group), []int{4, 5, 4}
+		for i := range thresholds {
+			m.addTask(Task{Holders: protocol.AllParties, Threshold: thresholds[(round+i)%3], NonceCount: 20, Group: group}, orderingDelay)
+		}
+		m.advanceClock(10 * time.Millisecond)
+		if group.signers.Count() != protocol.Quorum {
+			t.Fatalf("group %d has the signers %s, expected five", round, group.signers)
+		}
+	}
+	m.requireCompletion(oneWayDelay)
+	if counts := m.nonceCounts[1:]; slices.Max(counts) > slices.Min(counts)*5/4 {
+		t.Errorf("got nonce counts %v, expected an even load", counts)
+	}
 }
 
 func TestLargeTaskAvoidsThePoolsOfSmallerJobs(t *testing.T) {

@@ -8,14 +8,8 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 )
 
-const (
-	// sessionOverhead is the fixed cost of a session, in nonces.
-	sessionOverhead = 8
-	// The first session of a task adds 1/guardShare of its cost to the guard budget,
-	// which pays for the sessions that guard against a second faulty party.
-	guardShare     = 8
-	maxGuardBudget = 4096
-)
+// sessionOverhead is the fixed cost of a session, in nonces.
+const sessionOverhead = 8
 
 func (t *Task) getCost() int { return t.NonceCount + sessionOverhead }
 
@@ -29,31 +23,32 @@ func (s *Scheduler) startSessions(now time.Time, task *Task, depleted *protocol.
 	cause := CauseRetry
 	if !task.isStarted {
 		cause, task.isStarted = CauseFirst, true
-		s.recordDemand(now, task.NonceCount)
-		s.guardBudget = min(s.guardBudget+task.getCost()/guardShare, maxGuardBudget)
+		s.budget.recordFirstSession(now, task)
 	} else if len(task.sessions) > 0 {
 		cause = CauseHedge
-		if !s.needsReplacement(now, task) && !s.chargeHedge(now, task) {
+		if !s.chargeHedge(now, task) {
 			return nil
 		}
 	}
 	// common holds the parties that are in all new sessions.
-	common := s.selectSigners(candidates, task.Threshold, 0)
+	common := s.selectSigners(candidates, task.Threshold, 0, task.Group.getSigners())
+	if task.Group != nil && cause == CauseFirst {
+		task.Group.signers |= common
+	}
 	started = append(started, s.startSession(task, common, cause))
 	// A task that is not due has time for a second hedge.
-	if cause == CauseFirst || task.dueAt.IsZero() || s.lacksCapacity() || (s.assessment.usable&^task.failedParties).Count() <= protocol.Quorum {
+	if cause == CauseFirst || task.dueAt.IsZero() || (s.assessment.usable&^task.failedParties).Count() <= protocol.Quorum {
 		return started
 	}
-	for s.guardBudget >= task.getCost() {
+	for {
 		candidates &= s.listCandidates(now, task, new(protocol.PartySet))
 		if candidates.Count() < task.Threshold {
 			break
 		}
-		signers := s.selectSigners(candidates, task.Threshold, common)
-		if signers&common == common {
+		signers := s.selectSigners(candidates, task.Threshold, common, 0)
+		if signers&common == common || !s.budget.chargeGuard(task) {
 			break
 		}
-		s.guardBudget -= task.getCost()
 		started, common = append(started, s.startSession(task, signers, cause)), common&signers
 	}
 	return started
@@ -93,9 +88,9 @@ func (s *Scheduler) removeDepleted(candidates protocol.PartySet, nonceCount int,
 }
 
 // selectSigners returns count of candidates: first those outside avoided, then the
-// preferred ones, those within their credit, the least loaded and the least
-// recently used.
-func (s *Scheduler) selectSigners(candidates protocol.PartySet, count int, avoided protocol.PartySet) protocol.PartySet {
+// preferred ones, those in shared, those within their credit, the least loaded and
+// the least recently used.
+func (s *Scheduler) selectSigners(candidates protocol.PartySet, count int, avoided, shared protocol.PartySet) protocol.PartySet {
 	compareMembership := func(set protocol.PartySet, a, b protocol.PartyID) int {
 		return (set & protocol.NewPartySet(a)).Count() - (set & protocol.NewPartySet(b)).Count()
 	}
@@ -110,6 +105,7 @@ func (s *Scheduler) selectSigners(candidates protocol.PartySet, count int, avoid
 		return cmp.Or(
 			compareMembership(avoided, a, b),
 			compareMembership(s.assessment.preferred, b, a),
+			compareMembership(shared, b, a),
 			compareMembership(overLimit, a, b),
 			cmp.Compare(s.getParty(a).load, s.getParty(b).load),
 			cmp.Compare(s.getParty(a).lastSessionID, s.getParty(b).lastSessionID),

@@ -86,13 +86,39 @@ func (c *Client) ComputeGrant(now time.Time, demand Demand) Grant {
 	c.linkDelay = max(demand.LinkDelay, time.Duration(float64(c.linkDelay)*computeDecay(now.Sub(c.pingedAt), linkDecayTime)))
 	c.demand, c.pingedAt = demand, now
 	w.divideCredits(now)
-	return Grant{Limit: c.computeMatchedLimit(now), EnvelopeGap: w.envelopeGap, IsSaturated: c.isSaturated(now), BurstLimit: c.share * MaxCallCost}
+	return Grant{Limit: c.computeMatchedLimit(now), EnvelopeGap: c.computeEnvelopeGap(now), IsSaturated: c.isSaturated(now), BurstLimit: c.share * MaxCallCost}
+}
+
+// computeEnvelopeGap shortens the gap only where that shortens the latency. Small envelopes gain little
+// beside slow commits, and those that collect in a stall lengthen the recovery.
+func (c *Client) computeEnvelopeGap(now time.Time) time.Duration {
+	w := c.window
+	if c.isSaturated(now) {
+		return w.longestGap
+	}
+	return min(max(w.envelopeGap, c.latencies.commitWait/2, c.getOpenCommitWait(now)/2), w.longestGap)
 }
 
 // computeLimit adds one envelope, which could otherwise take all of a small share.
 func (c *Client) computeLimit(now time.Time) float64 {
-	measuredLimit := c.computeOwnLimit(now) + c.share*c.window.computeSharedCost(now)
-	return max(measuredLimit, c.computeSlowStartLimit(now), c.computeFloor(now)) + EnvelopeCost
+	return max(min(c.computeRateLimit(now), c.computeCeiling(now)), c.computeFloor(now)) + EnvelopeCost
+}
+
+// computeRateLimit returns the credits that the measured or assumed throughput calls for.
+func (c *Client) computeRateLimit(now time.Time) float64 {
+	return max(c.computeOwnLimit(now)+c.share*c.window.computeSharedCost(now), c.computeSlowStartLimit(now))
+}
+
+// exceedsCeiling reports whether the party's memory limits the client, so that its grant will not grow.
+func (c *Client) exceedsCeiling(now time.Time) bool {
+	ceiling := c.computeCeiling(now)
+	return c.getDemandedCost() > ceiling && c.computeRateLimit(now) > ceiling
+}
+
+// computeCeiling returns the client's part of maxWindow: that of its throughput, or its share if that is more.
+func (c *Client) computeCeiling(now time.Time) float64 {
+	rate := c.throughput.getRate(now)
+	return maxWindow * max(c.share, rate/max(c.window.totalRate, rate, initialRate))
 }
 
 // IsOverdrawn reports whether the client has more in flight than its Grant.Limit allows.
@@ -146,7 +172,7 @@ func (c *Client) computeSlowStartLimit(now time.Time) float64 {
 	demandFraction := min(c.getDemandedCost()/max(c.window.totalDemand, 1), maxDemandFraction)
 	rate := max(max(c.share, demandFraction)*initialRate, growthFactor*c.throughput.getRate(now))
 	// The grant must last until the next pong, which takes a second round trip.
-	return rate * (c.window.envelopeGap + commitWait + 2*c.getRoundTrip()).Seconds()
+	return rate * (c.window.longestGap + commitWait + 2*c.getRoundTrip()).Seconds()
 }
 
 // getRoundTrip returns the stated round trip, but at most that of any saturated client. The party cannot verify
@@ -157,7 +183,7 @@ func (c *Client) getRoundTrip() time.Duration {
 
 // getBaseLatency returns the time for which the client's calls are in flight without any queue.
 func (c *Client) getBaseLatency(now time.Time) time.Duration {
-	gap := c.window.envelopeGap
+	gap := c.window.longestGap
 	if c.overloadsProcessors(now) {
 		gap = c.window.getClientGap()
 	}
@@ -176,7 +202,7 @@ func (c *Client) estimateCommitQueueing(now time.Time) time.Duration {
 
 // computeCommitQueueing returns the part of commitWait that counts as queueing delay.
 func (c *Client) computeCommitQueueing(now time.Time, commitWait time.Duration) time.Duration {
-	toleratedWait := max(toleratedCommitTime-c.window.envelopeGap, 0)
+	toleratedWait := max(toleratedCommitTime-c.window.longestGap, 0)
 	return min(c.estimateCommitQueueing(now), max(commitWait-toleratedWait, 0))
 }
 
@@ -207,7 +233,7 @@ func (c *Client) getOpenCommitWait(now time.Time) time.Duration {
 func (c *Client) isSaturated(now time.Time) bool {
 	isDelivering := now.Sub(c.window.deliveredAt) < maxDeliveryGap
 	maxDelay := c.window.getSaturationDelay()
-	return isDelivering && c.getQueueingDelay(now) > maxDelay || c.computeCommitQueueing(now, c.getOpenCommitWait(now)) > maxDelay
+	return isDelivering && (c.getQueueingDelay(now) > maxDelay || c.exceedsCeiling(now)) || c.computeCommitQueueing(now, c.getOpenCommitWait(now)) > maxDelay
 }
 
 func (c *Client) getDemandedCost() float64 { return max(c.demand.Cost, c.throughput.openCost) }

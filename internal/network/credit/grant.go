@@ -4,8 +4,9 @@
 // A client sees only the total latency of a call, so it cannot tell a queue, which more work
 // lengthens, from a slow commit, which more work does not. A party can. It divides the life
 // of each submission into the commit time, which waits for disks and peers between the mempool
-// and the fifth cosignature, and the queueing delay, which is all the rest beyond one round trip: the
-// wait for the replica's processors, for nonces, for the signers, for the links, and for the client itself.
+// and the fifth cosignature, and the queueing delay, which is all the rest: the
+// wait for the replica's processors, for nonces, for its signers and for the links. That delay ends with the party's
+// own last answer, so another party that stalls is no overload.
 //
 // A party's window is its throughput multiplied by the base latency, which is the commit time and a round trip, and by
 // targetDelay. By Little's law it grows while the queueing delay is below that target, and shrinks while it is above,
@@ -13,16 +14,16 @@
 // part of the window that its own throughput needs, with about half of that delay. The rest is divided
 // max-min fairly among the submitters, and then among their clients. As in FAST TCP, the
 // rates of the clients that exhaust their grants converge to the proportions of that division.
-// A client that is slow, or that never releases a submission, lowers only its own throughput, unless
-// another client's round trip exceeds its own by more than about 250 ms (see Client.getRoundTrip).
+// A client that is slow, or that never releases a submission, lowers only its own throughput.
 //
 // A throughput that has not been measured yet must be assumed. So while a client meets no queue it is in slow
-// start, and is granted the credits for twice its throughput or for its part of initialRate. No window is below minWindow.
+// start, and is granted the credits for twice its throughput or for its part of initialRate. No window is below minWindow or much above maxWindow.
 // That floor and the other allowances for a rough measurement end for a client that overloads the processors (see Client.overloadsProcessors).
 //
 // Each pong carries a Grant, and a client follows the third-lowest (see MergeGrants). The cost of
 // a submission counts its requests, its envelope and its bytes in both directions. An envelope
-// costs as much as many requests, so with many clients a grant also spaces their envelopes.
+// costs as much as many requests, so with many clients a grant also spaces their envelopes,
+// by as much as the wait for the party's processors calls for.
 //
 // An SDK that states no demand follows no grant, so it is steered through the load that a pong reports (see Client.ComputeLoadGain).
 //
@@ -49,8 +50,8 @@ const (
 	requestCost = 0.7
 	byteCost    = requestCost / 1024
 
-	// maxEnvelopeGap keeps the latency under a second with any number of clients.
-	maxEnvelopeGap = 450 * time.Millisecond
+	// MaxEnvelopeGap keeps the latency under a second with any number of clients.
+	MaxEnvelopeGap = 450 * time.Millisecond
 	// maxRoundTrip bounds the times that a client can state.
 	maxRoundTrip = time.Second
 )
@@ -92,7 +93,7 @@ func DecodeGrant(encoded *wire.Grant) Grant {
 	}
 	return Grant{
 		Limit:       float64(max(encoded.CreditCount, 1)),
-		EnvelopeGap: min(time.Duration(encoded.EnvelopeGapUs)*time.Microsecond, maxEnvelopeGap),
+		EnvelopeGap: min(time.Duration(encoded.EnvelopeGapUs)*time.Microsecond, MaxEnvelopeGap),
 		IsSaturated: encoded.Saturated,
 		BurstLimit:  float64(encoded.BurstCreditCount),
 	}

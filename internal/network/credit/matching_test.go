@@ -53,6 +53,7 @@ func (o mixedOverload) countDeliveries() (currentCount, earlierCount int) {
 		for spareWork = min(spareWork, 1) + float64(o.capacity)*step.Seconds(); spareWork >= 1 && len(queue) > 0 && now.Sub(queue[0].openedAt) >= minLatency; spareWork-- {
 			oldest := queue[0]
 			oldest.MarkCommitted(oldest.openedAt.Add(min(now.Sub(oldest.openedAt), o.commitTime)), 0)
+			oldest.CloseJob(now, oldest.openedAt)
 			oldest.Close(now, true)
 			queue, counts[oldest.client] = queue[1:], counts[oldest.client]+1
 		}
@@ -68,6 +69,7 @@ func (o mixedOverload) countDeliveries() (currentCount, earlierCount int) {
 			if client.throughput.openCost < limits[client] {
 				opened := client.OpenTicket(now, requestCount, requestCount*400)
 				opened.MarkSubmitted(now, 0)
+				opened.OpenJob()
 				queue = append(queue, opened)
 			}
 		}

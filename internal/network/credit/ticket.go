@@ -15,6 +15,9 @@ type Ticket struct {
 	isReleased bool
 	// submittedAt and committedAt are zero until those events.
 	openedAt, submittedAt, committedAt time.Time
+	// openJobCount jobs are unanswered, and the latest answer was at answeredAt.
+	openJobCount int
+	answeredAt   time.Time
 	// element is the ticket's entry in Client.submitted, if it has one.
 	element *list.Element
 	// previous is the client's latencies at openedAt, and so those of the round before.
@@ -85,6 +88,26 @@ func (t *Ticket) MarkCommitted(now time.Time, applyDelay time.Duration) {
 	t.client.window.processors.apply.addSample(now, applyDelay)
 }
 
+// OpenJob records the arrival of a job of a task's first session. The party's work lasts until CloseJob.
+func (t *Ticket) OpenJob() {
+	t.client.window.mutex.Lock()
+	defer t.client.window.mutex.Unlock()
+	t.openJobCount++
+}
+
+// CloseJob records the answer to a job that arrived at arrivedAt.
+func (t *Ticket) CloseJob(now, arrivedAt time.Time) {
+	t.client.window.mutex.Lock()
+	defer t.client.window.mutex.Unlock()
+	t.openJobCount, t.answeredAt = t.openJobCount-1, now
+	if !t.committedAt.IsZero() {
+		t.client.window.processors.signing.addSample(now, min(now.Sub(arrivedAt), now.Sub(t.committedAt)))
+	}
+}
+
+// isAnswered reports whether the submission now waits only for its client or for other parties.
+func (t *Ticket) isAnswered() bool { return !t.committedAt.IsZero() && t.openJobCount == 0 }
+
 func (t *Ticket) getCommitWait(now time.Time) time.Duration {
 	if t.submittedAt.IsZero() {
 		return 0
@@ -95,8 +118,14 @@ func (t *Ticket) getCommitWait(now time.Time) time.Duration {
 	return t.committedAt.Sub(t.submittedAt)
 }
 
+// getQueueingDelay ends when the party's last answer has passed the link. The client's wait for
+// another party's shares is no queue of this party, and a smaller grant would not shorten it.
 func (t *Ticket) getQueueingDelay(now time.Time) time.Duration {
-	return now.Sub(t.openedAt) - t.client.getRoundTrip() - t.client.computeCommitTime(now, t.getCommitWait(now))
+	duration := now.Sub(t.openedAt) - t.client.getRoundTrip()
+	if t.isAnswered() {
+		duration = min(duration, max(t.answeredAt.Sub(t.openedAt), t.committedAt.Sub(t.openedAt))+t.client.linkDelay)
+	}
+	return duration - t.client.computeCommitTime(now, t.getCommitWait(now))
 }
 
 // Close ends the submission. isDelivered means that the client has its answers. They may be

@@ -17,6 +17,9 @@ const (
 	minWindow = 2400
 	// minStarvedWindow replaces minWindow at a party that lacks processors (see Client.computeFloor).
 	minStarvedWindow = 1500
+	// maxWindow is what a party's mempool, open submissions and signing jobs have room for. A party
+	// would refuse the work beyond it, and the repetitions would lengthen the recovery from a stall.
+	maxWindow = 125_000
 	// maxCommitTime is the promised latency. A longer commit time counts as queueing delay,
 	// which bounds the window if ordering itself is the bottleneck.
 	maxCommitTime = 2 * time.Second
@@ -26,8 +29,13 @@ const (
 	// divisionInterval bounds the rate of divisions, each of which visits all clients.
 	divisionInterval = 10 * time.Millisecond
 
-	// Each further busy client adds gapPerClient to the envelope gap, so all together send about 400 envelopes a second that are not full, until it is maxEnvelopeGap.
+	// Each further busy client adds gapPerClient to the longest envelope gap, until that is MaxEnvelopeGap.
+	// All together then send about 400 envelopes a second that are not full.
 	gapPerClient = 2500 * time.Microsecond
+	// A party grants loadGapFactor times the wait of an envelope for its processors, and with idle
+	// ones 1/idleGapDivisor of the longest gap. journal/envelope-gap.md compares other factors.
+	loadGapFactor  = 3
+	idleGapDivisor = 6
 	// The gap also has 1/processorGapDivisor of the time by which the wait for processors exceeds saturationDelay.
 	processorGapDivisor = 3
 )
@@ -47,9 +55,14 @@ type Window struct {
 	dividedAt time.Time
 	// busyCount clients have a demand, and saturatedCount of those are saturated.
 	busyCount, saturatedCount int
-	envelopeGap               time.Duration
+	// envelopeGap is granted, and longestGap is the most that it can become before a client's next ping. The limits cover that.
+	envelopeGap, longestGap time.Duration
+	// loadGap is the smoothed gap that the wait for processors calls for.
+	loadGap time.Duration
 	// totalDemand is the sum of the clients' demanded costs.
 	totalDemand float64
+	// totalRate is the sum of their throughputs.
+	totalRate float64
 	// overdraftLimit is the max-min fair part of MaxCallCost by which each client may overdraw its grant.
 	overdraftLimit float64
 	// roundTripLimit is the least round trip that a saturated client states, or else maxRoundTrip.
@@ -76,6 +89,8 @@ type Status struct {
 	TotalLimit float64
 	// BusyCount clients have a demand, and SaturatedCount of those are saturated.
 	BusyCount, SaturatedCount int
+	// EnvelopeGap is that of a client with quick commits that is not saturated.
+	EnvelopeGap time.Duration
 }
 
 // GetStatus returns the state of the window at now.
@@ -83,7 +98,7 @@ func (w *Window) GetStatus(now time.Time) Status {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.divideCredits(now)
-	status := Status{BusyCount: w.busyCount, SaturatedCount: w.saturatedCount}
+	status := Status{BusyCount: w.busyCount, SaturatedCount: w.saturatedCount, EnvelopeGap: w.envelopeGap}
 	for _, clients := range w.submitters {
 		for _, client := range clients {
 			status.TotalLimit += client.computeLimit(now)
@@ -94,7 +109,7 @@ func (w *Window) GetStatus(now time.Time) Status {
 
 // getClientGap returns the part of the envelope gap that the number of clients causes.
 func (w *Window) getClientGap() time.Duration {
-	return min(time.Duration(max(w.busyCount-1, 0))*gapPerClient, maxEnvelopeGap)
+	return min(time.Duration(max(w.busyCount-1, 0))*gapPerClient, MaxEnvelopeGap)
 }
 
 // getSaturationDelay returns the queueing delay above which a client is saturated. It is below the time that the
@@ -106,10 +121,15 @@ func (w *Window) isStarved(now time.Time) bool {
 	return w.processors.getDelay(now) > w.getSaturationDelay()
 }
 
-// computeEnvelopeGap makes envelopes larger if there are many clients, or if the processors are saturated.
-func (w *Window) computeEnvelopeGap(now time.Time) time.Duration {
-	processorGap := max(w.processors.getDelay(now)-saturationDelay, 0) / processorGapDivisor
-	return min(w.getClientGap()+processorGap, maxEnvelopeGap)
+// updateGaps makes envelopes larger while the processors queue, and the more clients there are.
+func (w *Window) updateGaps(now time.Time) {
+	processorDelay := w.processors.getDelay(now)
+	processorGap := max(processorDelay-saturationDelay, 0) / processorGapDivisor
+	sample := loadGapFactor * (processorDelay + w.processors.signing.getMean(now))
+	w.loadGap += time.Duration((1 - computeDecay(now.Sub(w.dividedAt), meanDecayTime)) * float64(sample-w.loadGap))
+	clientGap := w.getClientGap()
+	w.longestGap = min(clientGap+processorGap, MaxEnvelopeGap)
+	w.envelopeGap = min(max(w.loadGap, clientGap/idleGapDivisor)+processorGap, w.longestGap)
 }
 
 // computeSharedCost returns the part of the measured window that is divided fairly.
@@ -123,7 +143,8 @@ func (w *Window) divideCredits(now time.Time) {
 		return
 	}
 	w.countClients(now)
-	w.dividedAt, w.envelopeGap = now, w.computeEnvelopeGap(now)
+	w.updateGaps(now)
+	w.dividedAt = now
 	w.undeclaredLoad = w.computeMeanLoad(now, func(c *Client) bool { return !c.statesDemand() })
 	w.saturatedLoad = w.computeMeanLoad(now, func(c *Client) bool { return c.statesDemand() && c.isCountedAsSaturated })
 	groups := make([]clientGroup, 0, len(w.submitters))
@@ -168,6 +189,7 @@ type clientGroup struct {
 
 func (w *Window) countClients(now time.Time) {
 	busyCount, saturatedCount, totalDemand := 0, 0, 0.0
+	w.totalRate = 0
 	roundTripLimit := maxRoundTrip
 	for _, clients := range w.submitters {
 		for _, client := range clients {
@@ -176,6 +198,7 @@ func (w *Window) countClients(now time.Time) {
 			if isBusy {
 				busyCount++
 				totalDemand += client.getDemandedCost()
+				w.totalRate += client.throughput.getRate(now)
 			}
 			if client.isCountedAsSaturated {
 				saturatedCount++

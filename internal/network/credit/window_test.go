@@ -2,6 +2,7 @@ package credit
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 )
@@ -25,8 +26,9 @@ func TestDivisionIsMaxMinFair(t *testing.T) {
 	}
 }
 
-// stageTimes holds the duration of each stage of a submission. commit includes apply, and link is the delay of the pings.
-type stageTimes struct{ intake, commit, apply, signing, link time.Duration }
+// stageTimes holds the duration of each stage of a submission. commit includes apply, and link is the
+// delay of the pings. release follows this party's answer, as the client's wait for another party does.
+type stageTimes struct{ intake, commit, apply, signing, link, release time.Duration }
 
 // runSubmissions opens an envelope of 500 requests every 50 ms for 3 s, and returns the time of the last event.
 func runSubmissions(client *Client, times stageTimes) (now time.Time) {
@@ -38,11 +40,15 @@ func runSubmissions(client *Client, times stageTimes) (now time.Time) {
 			client.ComputeGrant(now, Demand{LinkDelay: times.link})
 			tickets[now] = client.OpenTicket(now, 500, 150_000)
 			tickets[now].MarkSubmitted(now, times.intake)
+			tickets[now].OpenJob()
 		}
 		if ticket := tickets[now.Add(-times.commit)]; ticket != nil {
 			ticket.MarkCommitted(now, times.apply)
 		}
 		if ticket := tickets[now.Add(-times.commit-times.signing)]; ticket != nil {
+			ticket.CloseJob(now, ticket.openedAt)
+		}
+		if ticket := tickets[now.Add(-times.commit-times.signing-times.release)]; ticket != nil {
 			ticket.Close(now, true)
 		}
 	}
@@ -56,6 +62,7 @@ func TestWindowFollowsQueueingDelayAndNotCommitTime(t *testing.T) {
 		isSaturated bool
 	}{
 		"slow disks":           {stageTimes{commit: 1200 * ms}, false},
+		"another party stalls": {stageTimes{commit: 100 * ms, signing: 10 * ms, release: 400 * ms}, false},
 		"queue at the signers": {stageTimes{commit: 100 * ms, signing: 900 * ms}, true},
 		"queue at the chain":   {stageTimes{commit: 1200 * ms, apply: 1100 * ms}, true},
 		"full link":            {stageTimes{link: 270 * ms, commit: 1200 * ms}, true},
@@ -113,7 +120,7 @@ func TestClientsThatStartTogetherShareOneWindow(t *testing.T) {
 	}
 	clients[1].Close()
 	clients[2].Close()
-	if status, expected := w.GetStatus(now.Add(divisionInterval)), (Status{minWindow + EnvelopeCost, 1, 0}); status != expected {
+	if status, expected := w.GetStatus(now.Add(divisionInterval)), (Status{TotalLimit: minWindow + EnvelopeCost, BusyCount: 1}); status != expected {
 		t.Errorf("got %+v for the last client, expected %+v", status, expected)
 	}
 }
@@ -209,5 +216,52 @@ func TestSubmissionsThatTimeOutAreNoThroughput(t *testing.T) {
 	yielded.Close(end, true)
 	if rate := client.throughput.getRate(end); rate != 0 {
 		t.Errorf("the rate is %.0f credits a second, expected 0", rate)
+	}
+}
+
+// addBusyClients adds clients that state a demand at now.
+func addBusyClients(w *Window, now time.Time, count int) {
+	for i := range count {
+		w.AddClient(strconv.Itoa(i)).ComputeGrant(now, Demand{Cost: 1})
+	}
+}
+
+func TestEnvelopeGapOfManyClientsFollowsTheWaitForProcessors(t *testing.T) {
+	const ms = time.Millisecond
+	for name, test := range map[string]struct {
+		times          stageTimes
+		minGap, maxGap time.Duration
+	}{
+		"idle":              {stageTimes{commit: 80 * ms}, MaxEnvelopeGap / idleGapDivisor, MaxEnvelopeGap / idleGapDivisor},
+		"busy replica":      {stageTimes{intake: 2 * ms, apply: 10 * ms, commit: 120 * ms}, 140 * ms, 160 * ms},
+		"busy signer":       {stageTimes{commit: 80 * ms, signing: 80 * ms}, 230 * ms, 250 * ms},
+		"saturated replica": {stageTimes{intake: 10 * ms, commit: 300 * ms}, MaxEnvelopeGap, MaxEnvelopeGap},
+		"slow disks":        {stageTimes{commit: 600 * ms}, 290 * ms, 310 * ms},
+	} {
+		w := new(Window)
+		addBusyClients(w, startTime, 400)
+		client := w.AddClient("backend")
+		if gap := client.ComputeGrant(runSubmissions(client, test.times), Demand{}).EnvelopeGap; gap < test.minGap || gap > test.maxGap {
+			t.Errorf("%s: got a gap of %v, expected %v to %v", name, gap, test.minGap, test.maxGap)
+		}
+	}
+}
+
+func TestGrantsInAStallFitThePartysMemory(t *testing.T) {
+	const clientCount, rate = 400, 250
+	w, now := new(Window), startTime
+	var clients []*Client
+	for i := range clientCount {
+		client := w.AddClient(strconv.Itoa(i % 16))
+		client.OpenTicket(now, 20, 0).MarkSubmitted(now, 0)
+		client.throughput.rate, clients = rate, append(clients, client)
+	}
+	for now = startTime; now.Before(startTime.Add(3 * time.Second)); now = now.Add(time.Second) {
+		for _, client := range clients {
+			client.ComputeGrant(now, Demand{Cost: rate})
+		}
+	}
+	if total, limit := w.GetStatus(now).TotalLimit, maxWindow+clientCount*EnvelopeCost+1.0; total > limit {
+		t.Errorf("the grants add up to %.0f, expected at most %.0f", total, limit)
 	}
 }

@@ -18,20 +18,6 @@ func (c *Conn) SendDeferredFrame(frame []byte, maxDelay time.Duration) {
 	c.enqueueFrame(&c.queue, frameBuffer{data: frame}, maxDelay)
 }
 
-// SendDeferredUrgentFrame is SendUrgentFrame with the maxDelay of SendDeferred.
-func (c *Conn) SendDeferredUrgentFrame(frame []byte, maxDelay time.Duration) {
-	c.enqueueFrame(&c.urgentQueue, frameBuffer{data: frame}, maxDelay)
-}
-
-// FlushFrames ends the wait of the deferred frames.
-func (c *Conn) FlushFrames() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if !c.flushAt.IsZero() {
-		wait.SendSignal(c.enqueued)
-	}
-}
-
 // wakeWriter lets the writer run within maxDelay. It requires the mutex.
 func (c *Conn) wakeWriter(maxDelay time.Duration) {
 	if maxDelay <= 0 {

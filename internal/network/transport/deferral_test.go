@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestDeferredFrameWaitsForAnotherFrameAFlushOrItsDelay(t *testing.T) {
+func TestDeferredFrameWaitsForAnotherFrameOrItsDelay(t *testing.T) {
 	const longDelay, shortDelay = time.Second, time.Millisecond
 	for name, test := range map[string]struct {
 		endWait       func(*Conn)
@@ -14,8 +14,7 @@ func TestDeferredFrameWaitsForAnotherFrameAFlushOrItsDelay(t *testing.T) {
 	}{
 		"nothing":       {func(*Conn) {}, longDelay},
 		"frame":         {func(conn *Conn) { conn.SendFrame([]byte("next")) }, 0},
-		"flush":         {(*Conn).FlushFrames, 0},
-		"shorter delay": {func(conn *Conn) { conn.SendDeferredUrgentFrame([]byte("next"), shortDelay) }, shortDelay},
+		"shorter delay": {func(conn *Conn) { conn.SendDeferredFrame([]byte("next"), shortDelay) }, shortDelay},
 		"longer delay":  {func(conn *Conn) { conn.SendDeferredFrame([]byte("next"), 2*longDelay) }, longDelay},
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -154,7 +154,10 @@ type Job struct {
 	SigningPackage []byte `protobuf:"bytes,9,opt,name=signing_package,json=signingPackage,proto3" json:"signing_package,omitempty"`
 	// For KIND_PAYOUTS of a lookup or cancellation: the message of each of up to 512
 	// positions. The gate checks it against the entry, so this party need not have it.
-	Messages      [][]byte `protobuf:"bytes,10,rep,name=messages,proto3" json:"messages,omitempty"`
+	Messages [][]byte `protobuf:"bytes,10,rep,name=messages,proto3" json:"messages,omitempty"`
+	// Whether an earlier session of the same task was late or has failed. The wait for
+	// such a job is then no queueing delay of this party.
+	IsRepeat      bool `protobuf:"varint,11,opt,name=is_repeat,json=isRepeat,proto3" json:"is_repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +260,13 @@ func (x *Job) GetMessages() [][]byte {
 		return x.Messages
 	}
 	return nil
+}
+
+func (x *Job) GetIsRepeat() bool {
+	if x != nil {
+		return x.IsRepeat
+	}
+	return false
 }
 
 // JobResult has either a refusal or the other fields. These cover the job's
@@ -1151,7 +1161,7 @@ type SignerEvent_Result struct {
 }
 
 type SignerEvent_EvictedPool struct {
-	// The ID of a pool that the signer has closed to free memory.
+	// The ID of a pool that the signer has closed to free memory. The relay confirms it with close_pool.
 	EvictedPool uint64 `protobuf:"varint,3,opt,name=evicted_pool,json=evictedPool,proto3,oneof"`
 }
 
@@ -1506,7 +1516,7 @@ var File_signing_proto protoreflect.FileDescriptor
 const file_signing_proto_rawDesc = "" +
 	"\n" +
 	"\rsigning.proto\x12\n" +
-	"custody.v1\x1a\x10checkpoint.proto\"\xbc\x03\n" +
+	"custody.v1\x1a\x10checkpoint.proto\"\xd9\x03\n" +
 	"\x03Job\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12(\n" +
@@ -1521,7 +1531,8 @@ const file_signing_proto_rawDesc = "" +
 	"\asigners\x18\b \x01(\rR\asigners\x12'\n" +
 	"\x0fsigning_package\x18\t \x01(\fR\x0esigningPackage\x12\x1a\n" +
 	"\bmessages\x18\n" +
-	" \x03(\fR\bmessages\"R\n" +
+	" \x03(\fR\bmessages\x12\x1b\n" +
+	"\tis_repeat\x18\v \x01(\bR\bisRepeat\"R\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_PAYOUTS\x10\x01\x12\x13\n" +

@@ -25,6 +25,8 @@ func (s *Server) registerCreditMetrics() {
 	}
 	addGauge("custody_credit_window", "Credits that this party grants to all clients. A typical payout in flight takes one.",
 		func(status credit.Status) float64 { return status.TotalLimit })
+	addGauge("custody_credit_envelope_gap_seconds", "Time that this party asks each client to leave between two envelopes that are not full.",
+		func(status credit.Status) float64 { return status.EnvelopeGap.Seconds() })
 	addGauge("custody_credit_busy_clients", "Clients that have calls in progress.",
 		func(status credit.Status) float64 { return float64(status.BusyCount) })
 	addGauge("custody_credit_saturated_clients", "Busy clients whose work meets a queue.",

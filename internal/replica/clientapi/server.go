@@ -34,6 +34,8 @@ const (
 	maxSubmitterConnections = wire.MaxSubmitterClients
 	maxSubmitterQueuedBytes = 48 << 20
 	maxConcurrentSubmits    = 16
+	// uncheckedQueuedBytes spares most responses the visit of all their submitter's connections.
+	uncheckedQueuedBytes = 32 << 10
 
 	// A connection whose key is not an unrevoked submitter's can only submit
 	// governance proposals or be refused. Few are kept, and not for long.
@@ -173,7 +175,7 @@ func (s *Server) ServeConnection(conn *transport.Conn) {
 		defer time.AfterFunc(anonymousLifetime, conn.Close).Stop()
 	} else {
 		conn.SetLimits(transport.Limits{
-			MaxFrameSize: maxRequestSize, MaxQueuedBytes: maxSubmitterQueuedBytes, OnEnqueue: func() { s.limitQueuedBytes(c.group) },
+			MaxFrameSize: maxRequestSize, MaxQueuedBytes: maxSubmitterQueuedBytes, OnEnqueue: func() { s.limitQueuedBytes(c) },
 		})
 		// No party has a name with a slash.
 		c.coordinator = s.config.Relay.AddCoordinator(conn, "submitter/"+c.submitterID)
@@ -272,14 +274,17 @@ func (s *Server) limitLargeFrameSenders(c *connection, frameSize int) {
 	s.largeFrameSenders[c.hasRetiredKey] = append(senders, c.conn)
 }
 
-// limitQueuedBytes closes the connection with the most unread responses, if those
-// of the group exceed their limit.
-func (s *Server) limitQueuedBytes(group *connectionGroup) {
+// limitQueuedBytes closes the connection with the most unread responses, if c has
+// more than uncheckedQueuedBytes and those of its group exceed their limit.
+func (s *Server) limitQueuedBytes(c *connection) {
+	if c.conn.GetQueuedBytes() <= uncheckedQueuedBytes {
+		return
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var slowest *transport.Conn
 	var totalBytes, slowestBytes int
-	for _, conn := range group.conns {
+	for _, conn := range c.group.conns {
 		if byteCount := conn.GetQueuedBytes(); conn.Context().Err() == nil {
 			totalBytes += byteCount
 			if byteCount > slowestBytes {

@@ -104,8 +104,8 @@ func (c *connection) openSubmission(submit *wire.Submit) error {
 	ctx, cancel := context.WithCancelCause(c.conn.Context())
 	opened := &submission{id: submit.SubmissionId, envelope: envelope, cancel: cancel}
 	if c.submitterID != "" && envelope.Kind.HasSubmitter() {
-		opened.signing = relay.NewSubmission(ctx, envelope)
 		opened.ticket = c.openTicket(envelope, submit.ResponseByteCount)
+		opened.signing = relay.NewSubmission(ctx, envelope, opened.ticket)
 	}
 	c.mutex.Lock()
 	c.submissions[opened.id] = opened
@@ -158,7 +158,7 @@ func (c *connection) runSubmission(ctx context.Context, running *submission) *wi
 		running.cancel(errNothingToSign)
 		return response
 	}
-	c.conn.Send(response)
+	c.conn.SendDeferred(response, running.signing.GetMaxOutcomeDelay())
 	running.signing.SetOutcome(decided.outcome.Indexes, outcome.TreeSize)
 	timeout.Reset(health.JobTimeout)
 	if _, err := c.server.config.WaitForHead(ctx, outcome.TreeSize); err == nil {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/network/credit"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
@@ -220,7 +221,7 @@ type testSubmission struct {
 func (f *fixture) openSubmission(envelope []byte) *testSubmission {
 	ctx, cancel := context.WithCancelCause(f.t.Context())
 	parsed := assert.RequireValue(protocol.ParseEnvelope(envelope))
-	submission := &testSubmission{relay.NewSubmission(ctx, parsed), parsed, cancel}
+	submission := &testSubmission{relay.NewSubmission(ctx, parsed, new(credit.Window).AddClient("").OpenTicket(time.Now(), len(parsed.Requests), 0)), parsed, cancel}
 	f.submissions.Store(uint64(1), submission.Submission)
 	return submission
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/protobuf/proto"
@@ -41,6 +42,8 @@ type job struct {
 	submission  *Submission // nil for a job that brings its checkpoint
 	nonces      *wire.NonceRange
 	signer      *signerLink // nil for KIND_READ, and if the pool is closed
+	// arrivedAt is zero unless the job counts as an open one of its submission.
+	arrivedAt time.Time
 	// ctx ends with the submission or the connection, or when the signer answers.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -86,6 +89,10 @@ func (c *Coordinator) StartJob(request *wire.Job, submission *Submission) (err e
 	if refusal := j.reserveBytes(j.computeCost()); refusal != nil {
 		j.sendRefusal(refusal)
 		return nil
+	}
+	if j.submission != nil && !request.IsRepeat {
+		j.arrivedAt = time.Now()
+		j.submission.openJob()
 	}
 	j.ctx, j.cancel = context.WithCancelCause(parent)
 	c.jobs.Go(func() {
@@ -286,5 +293,9 @@ func (j *job) sendRefusal(refusal error) {
 
 func (j *job) sendResult(result *wire.JobResult) {
 	result.SessionId = j.request.SessionId
-	j.coordinator.conn.Send(&wire.ClientResponse{Body: &wire.ClientResponse_Result{Result: result}})
+	var maxDelay time.Duration
+	if !j.arrivedAt.IsZero() {
+		maxDelay = j.submission.closeJob(j.arrivedAt)
+	}
+	j.coordinator.conn.SendDeferred(&wire.ClientResponse{Body: &wire.ClientResponse_Result{Result: result}}, maxDelay)
 }

@@ -2,14 +2,29 @@ package relay
 
 import (
 	"context"
+	"sync/atomic"
+	"time"
 
+	"github.com/purlane/custody/internal/network/credit"
 	"github.com/purlane/custody/internal/protocol"
+)
+
+// The responses for a small envelope wait for its last result, so that they share one packet. The client needs all of them anyway.
+const (
+	// maxOutcomeDelay exceeds the usual wait for five cosignatures.
+	maxOutcomeDelay = 40 * time.Millisecond
+	maxResultDelay  = 10 * time.Millisecond
+	// The packets of up to maxSmallRequestCount requests cost about as much as the requests themselves.
+	maxSmallRequestCount = 128
 )
 
 // Submission is a submitter's envelope. Its outcome authorizes the jobs that name it.
 type Submission struct {
 	ctx      context.Context
 	envelope *protocol.Envelope
+	ticket   *credit.Ticket
+	// openJobCount jobs of first sessions are unanswered.
+	openJobCount atomic.Int32
 	// decided is closed once the fields below are set.
 	decided  chan struct{}
 	indexes  []uint64
@@ -17,8 +32,8 @@ type Submission struct {
 }
 
 // NewSubmission returns a submission without an outcome. Its jobs are refused when ctx ends.
-func NewSubmission(ctx context.Context, envelope *protocol.Envelope) *Submission {
-	return &Submission{ctx: ctx, envelope: envelope, decided: make(chan struct{})}
+func NewSubmission(ctx context.Context, envelope *protocol.Envelope, ticket *credit.Ticket) *Submission {
+	return &Submission{ctx: ctx, envelope: envelope, ticket: ticket, decided: make(chan struct{})}
 }
 
 // SetOutcome takes the Indexes of the envelope's state.Outcome, and the size of the
@@ -26,4 +41,31 @@ func NewSubmission(ctx context.Context, envelope *protocol.Envelope) *Submission
 func (c *Submission) SetOutcome(indexes []uint64, treeSize uint64) {
 	c.indexes, c.treeSize = indexes, treeSize
 	close(c.decided)
+}
+
+// GetMaxOutcomeDelay returns the time for which the outcome may wait for the results.
+func (c *Submission) GetMaxOutcomeDelay() time.Duration { return c.limitDelay(maxOutcomeDelay) }
+
+// limitDelay returns 0 unless a result will follow that a response should wait for.
+func (c *Submission) limitDelay(delay time.Duration) time.Duration {
+	if c.openJobCount.Load() == 0 || !c.isSmall() {
+		return 0
+	}
+	return delay
+}
+
+func (c *Submission) isSmall() bool {
+	return c.envelope.Kind == protocol.KindRequests && len(c.envelope.Requests) <= maxSmallRequestCount
+}
+
+func (c *Submission) openJob() {
+	c.openJobCount.Add(1)
+	c.ticket.OpenJob()
+}
+
+// closeJob returns the time for which the result of the job may wait for the others.
+func (c *Submission) closeJob(arrivedAt time.Time) (maxDelay time.Duration) {
+	c.openJobCount.Add(-1)
+	c.ticket.CloseJob(time.Now(), arrivedAt)
+	return c.limitDelay(maxResultDelay)
 }
