@@ -20,11 +20,9 @@ const (
 
 	// maxAnswerGap is the time without an answer after which the cluster is stalled.
 	maxAnswerGap = 500 * time.Millisecond
-	// A queue is overloaded once it has grown for overloadDuration. After minOverloadWait it then refuses
-	// a call that cannot be answered within targetLatency, and those that one round of the grant cannot take.
-	targetLatency    = health.ResponseTimeout * 3 / 4
+	// A queue is overloaded once it has grown for overloadDuration. Its calls then wait for at most maxOverloadWait.
 	overloadDuration = 1200 * time.Millisecond
-	minOverloadWait  = 100 * time.Millisecond
+	maxOverloadWait  = 100 * time.Millisecond
 	overloadMemory   = 5 * time.Second
 	// The demand is excessive if the writes that arrive without spare capacity in about arrivalDecayTime exceed excessiveFactor grants.
 	excessiveFactor  = 4
@@ -114,8 +112,6 @@ type admission struct {
 	isRecovering bool
 	// envelopeCount envelopes are in flight.
 	envelopeCount int
-	// latency is the time for which an envelope is in flight.
-	latency health.Estimator
 	// hasMessageBacklog is whether the messages of admitted lookups wait for the links. No read is admitted then.
 	hasMessageBacklog bool
 
@@ -263,11 +259,6 @@ func (a *admission) releaseLoad(now time.Time, class callClass, done load, isAns
 	}
 }
 
-func (a *admission) endEnvelope(latency time.Duration) {
-	a.envelopeCount--
-	a.latency.AddSample(latency)
-}
-
 func (a *admission) measureGrowth(now time.Time, class callClass) {
 	if queue := &a.queues[class]; !a.isGrowing(queue) {
 		queue.growthDuration = 0
@@ -334,14 +325,13 @@ func (a *admission) selectWaiter(now time.Time, queue *waitQueue) *call {
 	return queue.waiters.Front().Value.(*call)
 }
 
-// refuseWaiters enforces targetLatency, maxWait and maxWaitingLoad.
+// refuseWaiters enforces maxOverloadWait, maxWait and maxWaitingLoad.
 func (a *admission) refuseWaiters(now time.Time, queue *waitQueue) {
 	isOverloaded := a.isOverloaded(now, queue)
-	maxUsefulWait := targetLatency - a.latency.GetMean() - a.grant.EnvelopeGap
 	for queue.waiters.Len() > 0 {
 		oldest := queue.waiters.Front().Value.(*call)
 		switch age := now.Sub(oldest.arrivedAt); {
-		case isOverloaded && age > minOverloadWait && (age > maxUsefulWait || queue.load.getCost() > a.grant.Limit):
+		case isOverloaded && age > maxOverloadWait:
 			queue.overloadedAt = now
 			a.recordVerdict(oldest, verdictOverloaded)
 		case age > a.maxWait:

@@ -55,8 +55,6 @@ type release struct {
 	isAnswered bool
 	// endedKind is set if an envelope of that kind has ended.
 	endedKind protocol.EnvelopeKind
-	// latency is the time for which that envelope was in flight.
-	latency time.Duration
 }
 
 // dispatcher is the one goroutine that admits calls and merges them into envelopes.
@@ -168,7 +166,7 @@ func (d *dispatcher) applyRelease(now time.Time, released release) {
 	d.admission.releaseLoad(now, released.class, released.load, released.isAnswered)
 	if released.endedKind != 0 {
 		d.batchers[released.endedKind].inFlightCount--
-		d.admission.endEnvelope(released.latency)
+		d.admission.envelopeCount--
 	}
 }
 

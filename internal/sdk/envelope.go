@@ -38,7 +38,7 @@ type envelope struct {
 // each has its result and has released its load.
 func (e *Engine) runEnvelope(kind protocol.EnvelopeKind, items []item) {
 	startedAt := time.Now()
-	endFlight := sync.OnceFunc(func() { e.dispatcher.releaseLoad(release{endedKind: kind, latency: time.Since(startedAt)}) })
+	endFlight := sync.OnceFunc(func() { e.dispatcher.releaseLoad(release{endedKind: kind}) })
 	defer endFlight()
 	byteCount, unorderedBytes := int64(measureItems(items).byteCount), e.unorderedBytes[items[0].call.getClass()]
 	if unorderedBytes.Acquire(e.ctx, byteCount) != nil {

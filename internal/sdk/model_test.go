@@ -159,7 +159,7 @@ func (m *queueModel) answerEnvelopes(work float64) {
 		next.ticket.CloseJob(m.now.Add(-m.roundTrip), next.sentAt)
 		next.ticket.Close(m.now, true)
 		next.owner.admission.releaseLoad(m.now, class, done, true)
-		next.owner.admission.endEnvelope(m.now.Sub(next.sentAt))
+		next.owner.admission.envelopeCount--
 		next.owner.batchers[class].inFlightCount--
 		for _, answered := range next.items {
 			latency := m.now.Sub(answered.call.arrivedAt)
