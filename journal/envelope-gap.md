@@ -44,7 +44,7 @@ I expected the packets to be most of an envelope's cost, and merged them without
 | also, the envelope and the log key's job wait for the payouts' job | 548; 539; 540 | 31.8; 30.9; 30.0 | 17.8; 18.1; 17.8 | 318 (21); 257 (18); 309 (20) |
 
 **The guess was wrong.** A fifth fewer segments save the clients an eighth of their CPU time, and the parties nothing that these runs can show. The second variant is in the code. The third saves little more,
-and it lets the copies of an envelope leave at different times, which doubled the penalties below.
+and it lets the copies of an envelope leave at different times. Its runs had about twice the second variant's penalties, which are described below, although the hosts may explain that.
 
 An envelope still costs the parties about 3.6 ms at the margin, from 2,254 to 4,119 a second, and 6.5 ms on average over one client's load. The replica's profile is flat: the envelope's signature is 11%, socket writes 10%, allocation 10%.
 
