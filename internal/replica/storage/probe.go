@@ -245,13 +245,17 @@ func (x *requestIndex) ResolveProbe(probe *Probe) ([]Match, error) {
 }
 
 // AdvanceProbe extends a resolved probe to the first size entries, which are readable, so that ResolveProbe need
-// not search the runs that were flushed since. It leaves any match and any failure to that call.
+// not search the runs that were flushed since, nor read the entries of retries. It leaves any failure to that call.
 func (x *requestIndex) AdvanceProbe(probe *Probe, size uint64) {
 	stored := probe.findings.Load()
 	if stored == nil || stored.begin > 0 || stored.hasUnreadEntries() {
 		return
 	}
-	if found, err := x.searchRest(probe, *stored, size); err == nil && !found.hasUnreadEntries() {
+	found, err := x.searchRest(probe, *stored, size)
+	if err == nil {
+		found, err = x.readEntries(x.log.newLogReader(x.ctx, ReachLocal), probe, found)
+	}
+	if err == nil {
 		probe.findings.CompareAndSwap(stored, &found)
 	}
 }
@@ -275,7 +279,12 @@ func (x *requestIndex) readEntries(reader *logReader, probe *Probe, found findin
 		return found, nil
 	}
 	indexes := slices.Compact(slices.Sorted(slices.Values(found.listUnreadEntries())))
-	entries, err := readInParallel(reader, indexes)
+	workerCount := min(len(indexes), maxConfirmWorkers)
+	// The cache has the recent chunks, and the serial stage must not wait for workers to get a core.
+	if indexes[0]+uint64(x.limits.cacheSlots)*fanOut >= x.log.GetSize() {
+		workerCount = 1
+	}
+	entries, err := readInParallel(reader, indexes, workerCount)
 	if err != nil {
 		return found, err
 	}
@@ -316,8 +325,7 @@ func (x *requestIndex) readEntries(reader *logReader, probe *Probe, found findin
 }
 
 // readInParallel gives each worker neighbouring entries of the ascending indexes, which share their chunks and branches.
-func readInParallel(reader *logReader, indexes []uint64) ([]SaltedEntry, error) {
-	workerCount := min(len(indexes), maxConfirmWorkers)
+func readInParallel(reader *logReader, indexes []uint64, workerCount int) ([]SaltedEntry, error) {
 	if workerCount == 1 {
 		return reader.ReadSaltedEntries(indexes)
 	}

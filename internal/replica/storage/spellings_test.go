@@ -226,13 +226,11 @@ func TestAdvancedProbeStillFindsEveryEntry(t *testing.T) {
 	ids := []string{"before the advance", "after the advance", "never"}
 	probe := store.ProbeRequests(convertIDs(ids...))
 	probe.running.Wait()
-	appendIDs()
-	store.AdvanceProbe(probe, store.GetSize())
-	if end := probe.findings.Load().end; end != store.GetSize() {
-		t.Errorf("the probe covers %d entries, expected %d", end, store.GetSize())
-	}
 	appendIDs(ids[0])
 	store.AdvanceProbe(probe, store.GetSize())
+	if found := probe.findings.Load(); found.end != store.GetSize() || len(found.matches) != 1 {
+		t.Errorf("the probe covers %d entries with %d matches, expected %d with 1", found.end, len(found.matches), store.GetSize())
+	}
 	appendIDs(ids[1])
 	if actual, expected := listMatchedIDs(t, store, probe), []string{ids[0], ids[1], ""}; !slices.Equal(actual, expected) {
 		t.Errorf("the probe matches %q, expected %q", actual, expected)
