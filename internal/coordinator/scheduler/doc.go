@@ -33,7 +33,7 @@
 // Hedges have a budget, which is a share of the coordinator's own first sessions. So they take little
 // of the capacity of saturated machines, on which each party is late or silent in turn. Beyond the
 // budget, a session is replaced only if it is overdue, or waits for a party that is excluded or has been
-// unavailable for a while. The age at which it is overdue grows with the debt, up to a bound.
+// unavailable or late for a while. The age at which it is overdue grows with the debt, up to a bound.
 //
 // If only one faulty party is known, a hedge may pick the second. So the scheduler starts enough
 // sessions that one avoids any second faulty party: three for a payout key with seven holders, five

@@ -172,8 +172,8 @@ type assessment struct {
 	// usable holds the parties that may get a session, and preferred those of them
 	// that get it first. Each has five members if five parties are available.
 	usable, preferred protocol.PartySet
-	// failed holds the parties that are excluded, or have been unavailable for maxDebtAge. failing
-	// adds the other unavailable ones, and those that have a job that is twice as old as slack.
+	// failing holds the parties that are excluded or unavailable, or have a job that is twice as old as slack.
+	// failed holds the excluded ones, and those whose absence or job is also older than maxDebtAge.
 	failed, failing protocol.PartySet
 }
 
@@ -201,6 +201,9 @@ func (s *Scheduler) inspectParties(now time.Time) {
 		}
 	}
 	for _, id := range usable.ListMembers() {
+		if oldestAges[id-1] > max(2*slack, maxDebtAge) {
+			failed = failed.With(id)
+		}
 		if oldestAges[id-1] > 2*slack {
 			failing = failing.With(id)
 		}
