@@ -39,22 +39,19 @@ func TestLivenessBesideClientsThatIgnoreTheirGrants(t *testing.T) {
 	runSchedules(t, cmp.Or(*livenessScheduleCount, suite.SelectCount(4, 20)), runFloodedSchedule)
 }
 
+// runFloodedScheduleAtFullDepth requires the promised latency. A pipeline of one or two blocks cannot carry the flood in that time.
+func runFloodedScheduleAtFullDepth(seed uint64) (simCounts, error) {
+	s := newLivenessSchedule(seed)
+	s.isFlooded, s.limits.pipelineDepth = true, protocol.PipelineDepth
+	counts, err := s.runChecked(seed, s.checkLiveness)
+	if err == nil && counts.maxLatency >= promisedLatency {
+		err = fmt.Errorf("an envelope of seed %d took %s, the promise is under %s", seed, counts.maxLatency, promisedLatency)
+	}
+	return counts, err
+}
+
 func TestFloodBesideObstructingPartiesKeepsPromisedLatency(t *testing.T) {
-	suite.RequireFull(t)
-	t.Parallel()
-	suite.ExpectFailure(t, suite.KnownBug{Name: "flood-beside-obstructing-parties"}, func() error {
-		// The search ends at the first slow schedule. About one in 14 is slow.
-		for seed := uint64(1); seed <= 100; seed++ {
-			counts, err := runFloodedSchedule(seed)
-			if err != nil {
-				t.Fatal(err)
-			}
-			if counts.maxLatency >= promisedLatency {
-				return fmt.Errorf("an envelope of seed %d took %s, the promise is under %s", seed, counts.maxLatency, promisedLatency)
-			}
-		}
-		return nil
-	})
+	runSchedules(t, cmp.Or(*livenessScheduleCount, suite.SelectCount(2, 20)), runFloodedScheduleAtFullDepth)
 }
 
 func TestFullMempoolsDelayNoQuietSubmitter(t *testing.T) {

@@ -59,7 +59,8 @@
 //
 // A replica prefers a holder that has been answering, but never excludes one. If a peer lacks the
 // envelope, the replica asks the next one at once, and after all of them it backs off. If a peer
-// does not answer within two grace periods and the transfer time, the replica asks another. A peer
+// does not answer within two grace periods and the transfer time, the replica asks another. It does so
+// sooner if the peer answers a later query, or is silent while another peer answers. A peer
 // that was silent, has denied its own acknowledgement or has sent an inadmissible envelope ranks
 // lower, and gets one query at a time until it supplies an envelope or reconnects.
 //

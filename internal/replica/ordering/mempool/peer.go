@@ -49,7 +49,7 @@ type openQuery struct {
 	sentAt instant
 	// queuedBytes is the size of the answers that can arrive up to this query's.
 	queuedBytes int
-	// overtakenDeadline is never until another peer has answered a query that is no older.
+	// overtakenDeadline is never until the peer has skipped this query, or has been silent while another peer answered.
 	overtakenDeadline instant
 }
 
@@ -172,11 +172,17 @@ func (c *Core) closeQuery(source protocol.PartyID, digest protocol.Digest) (open
 // completeQuery handles the arrival of the envelope with digest from source. Unless it
 // isDuplicate, it counts as supplied only once AddVerified has accepted it.
 func (c *Core) completeQuery(source protocol.PartyID, digest protocol.Digest, isDuplicate bool) {
+	p := &c.peers[source]
+	isOldest := len(p.queries) > 0 && p.queries[0].target.digest == digest
 	query, found := c.closeQuery(source, digest)
 	if found {
 		c.markOvertaken(query)
 	}
-	if p := &c.peers[source]; isDuplicate && p.overdue != nil && (found || p.overdue.digest == digest) {
+	if found && !isOldest {
+		// A peer answers in order, so it has skipped the oldest query unless that answer is still being decoded.
+		p.queries[0].overtakenDeadline = min(p.queries[0].overtakenDeadline, c.now+c.getGracePeriod())
+	}
+	if isDuplicate && p.overdue != nil && (found || p.overdue.digest == digest) {
 		p.overdue = nil
 	}
 }
@@ -190,9 +196,10 @@ func (c *Core) markOvertaken(answered openQuery) {
 			continue
 		}
 		oldest := &p.queries[0]
-		if oldest.sentAt <= answered.sentAt && p.answeredAt < oldest.sentAt && oldest.target.fetch.getBackoffShift() == 0 {
+		silentSince := max(oldest.sentAt, p.answeredAt)
+		if silentSince <= answered.sentAt && oldest.target.fetch.getBackoffShift() == 0 {
 			timeout := max(2*(c.now-answered.sentAt), c.getGracePeriod()) + time.Duration(max(oldest.cost-answered.cost, 0))*timeoutPerByte
-			oldest.overtakenDeadline = min(oldest.overtakenDeadline, oldest.sentAt+timeout)
+			oldest.overtakenDeadline = min(oldest.overtakenDeadline, silentSince+timeout)
 		}
 	}
 }
