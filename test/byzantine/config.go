@@ -144,6 +144,8 @@ const (
 	StarveParties Behavior = "starve-parties"
 	// SuspectLeader asks each peer for a different later term.
 	SuspectLeader Behavior = "suspect-leader"
+	// WithholdSuspicion asks for no later term.
+	WithholdSuspicion Behavior = "withhold-suspicion"
 	// ThrottleFinalizations sends no recovery report, asks for no later term, and
 	// releases one Finalize vote at a time.
 	ThrottleFinalizations Behavior = "throttle-finalizations"

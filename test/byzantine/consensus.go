@@ -46,6 +46,10 @@ func (c *consensusLink) rewriteOutbound(frame []byte) []byte {
 			message.TargetTerm = consensus.GetTerm(message.CertifiedView) + 1 + uint64(c.peer)%3
 			return message.Marshal()
 		}
+		if message.TargetTerm != 0 && c.recordAction(WithholdSuspicion) {
+			message.TargetTerm = 0
+			return message.Marshal()
+		}
 	case *consensus.Proposal:
 		return c.sendProposal(c.findRewrite(message.Block, frame))
 	case *consensus.Vote:

@@ -143,7 +143,7 @@ func printRow(b *testing.B, name string, result *result) {
 // BenchmarkFaults prints one line of JSON for each scenario, also for one that
 // fails. Run it with -benchtime 1x.
 func BenchmarkFaults(b *testing.B) {
-	scenarios := slices.Concat(listScenarios(), slowHostScenarios, []scenario{eveningScenario})
+	scenarios := slices.Concat(listScenarios(), slowHostScenarios, slowLeaderScenarios, []scenario{eveningScenario})
 	if *usesPackets {
 		scenarios = append(scenarios, listPacketScenarios(schedule.Names...)...)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/purlane/custody/internal/dev/devnet"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/byzantine"
 	"github.com/purlane/custody/test/cluster"
 	"github.com/purlane/custody/test/hostfaults"
 	"github.com/purlane/custody/test/suite"
@@ -31,6 +32,13 @@ var slowHostScenarios = []scenario{
 	{name: "slow-disk-of-five", hasHostFaults: true, inject: (*run).slowOneOfFiveDisks},
 	{name: "stalled-leader-disks", hasHostFaults: true, inject: (*run).stallLeaderDisks},
 	{name: "starved-hosts", hasHostFaults: true, inject: (*run).starveHosts},
+}
+
+// slowLeaderScenarios have faulty parties, so they cannot share a cluster with slowHostScenarios.
+var slowLeaderScenarios = []scenario{
+	newSlowLeaderScenario("propose-to-three-beside-three-slow-disks", protocol.NewPartySet(5, 6, 7), byzantine.ProposeToThree, byzantine.WithholdSuspicion),
+	newSlowLeaderScenario("propose-to-three-beside-two-slow-disks", protocol.NewPartySet(6, 7), byzantine.ProposeToThree, byzantine.SuspectLeader),
+	newSlowLeaderScenario("censor-beside-five-slow-disks", protocol.AllParties&^firstLeaders, byzantine.Censor, byzantine.WithholdSuspicion),
 }
 
 var clockScenarios = []scenario{
@@ -95,6 +103,20 @@ func (r *run) stallLeaderDisks() {
 	})
 }
 
+// newSlowLeaderScenario lets two leaders in a row start attack once the disks of slowParties are slow. suspicion is their policy on later terms.
+func newSlowLeaderScenario(name string, slowParties protocol.PartySet, attack, suspicion byzantine.Behavior) scenario {
+	return scenario{name: name, faultyParties: firstLeaders, hasHostFaults: true, inject: func(r *run) {
+		r.slowDisks(slowParties, maxPromisedFsyncDelay, func() {
+			time.Sleep(r.profile.faultDuration / 4)
+			r.electLeader()
+			r.setBehaviors(attack, suspicion)
+			defer r.setBehaviors()
+			r.holdFault(0)
+			cluster.RequireNoError(r.t, r.checkEvents(byzantine.Event(attack)))
+		})
+	}}
+}
+
 // holdSlowQuorum is holdFault, and requires a stable leader.
 func (r *run) holdSlowQuorum(absent protocol.PartySet) {
 	r.holdFault(absent)
@@ -154,6 +176,12 @@ func TestSlowHosts(t *testing.T) {
 	suite.RequireFull(t)
 	cluster.RunInParallelUnderLoad(t)
 	runGroup(t, slowHostScenarios, testProfile)
+}
+
+func TestFaultyLeadersBesideSlowDisks(t *testing.T) {
+	suite.RequireFull(t)
+	cluster.RunInParallelUnderLoad(t)
+	runGroup(t, slowLeaderScenarios, testProfile)
 }
 
 func TestWrongClocks(t *testing.T) {

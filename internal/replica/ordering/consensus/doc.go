@@ -15,8 +15,9 @@
 // and otherwise as a periodic heartbeat. After a stall it splits the backlog into several blocks,
 // so that a party which must fetch them applies one while the next arrives.
 //
-// For each block a party signs 2 votes and verifies 8 signatures. Certificates travel only when the
-// term changes, and to a peer that is behind or has not voted for a finalized block.
+// For each block a party signs 2 votes and verifies 8 of them. From block version 6 on, the leader also
+// signs an attestation, which each voter verifies. Certificates travel only when the term changes, and
+// to a peer that is behind or has not voted for a finalized block.
 //
 // # Suspecting the leader
 //
@@ -24,9 +25,12 @@
 // heartbeat is due. From then on, the proposal may take one network delay, the notarization two and
 // the finalization three, each plus the margin. The party suspects the leader if any step is late.
 // So delay, censorship, empty blocks and withheld envelopes are all one fault. It suspects at once
-// a leader that is disconnected, proposes an invalid block, or says that it does not vote while a
-// finalization is due. After an outage, it suspects a leader that was silent for minAbsence as soon
-// as four peers vote again.
+// a leader that is disconnected, proposes an invalid block or two for one view, or says that it does
+// not vote while a finalization is due. After an outage, it suspects a leader that was silent for
+// minAbsence as soon as four peers vote again.
+//
+// A full pipeline postpones the deadline of the proposal, unless its last block is small and omits an
+// envelope that was already overdue.
 //
 // A network delay is half the round trip to the fourth-fastest peer, which two faulty parties
 // cannot move outside the range of the honest peers. Each peer's round trip is the median of five
@@ -61,6 +65,11 @@
 // longer, and the finalization four. The block interval grows too, so that the pipeline does not
 // fill. The proposal waits for no disk, so a leader that stops or censors is replaced almost as
 // soon on slow disks as on fast ones.
+//
+// From block version 6 on, a party that grants that time relays the proposals, so that no leader can
+// use it. The timeouts then also follow the highest statement of a single party, because a quorum
+// needs one slow disk if two faulty parties state fast ones and do not vote. Such a claim may be
+// false, so maxClaimedSyncDelay bounds it. relay.go has the rules.
 //
 // # Faulty submitters
 //

@@ -101,6 +101,10 @@ func (c *Core) updateSyncDelay() {
 	slices.Sort(delays)
 	slices.Sort(heardDelays)
 	t.ownSyncDelay, t.hiddenSyncDelay = c.getOwnSyncDelay(), 0
+	t.claimedSyncDelay = 0
+	if len(heardDelays) > 0 && c.hasAttributableProposals() {
+		t.claimedSyncDelay = min(max(heardDelays[len(heardDelays)-1], t.ownSyncDelay), maxClaimedSyncDelay)
+	}
 	if len(heardDelays) >= protocol.Quorum-1 {
 		t.peerSyncDelay = delays[protocol.Quorum-2]
 	}

@@ -98,7 +98,7 @@ func TestSelectiveProposalsBesideSlowDisksKeepPromisedLatency(t *testing.T) {
 }
 
 // checkFullPipelines lets the leaders censor, and propose an empty block whenever their pipeline has room.
-// A full pipeline exempts a leader from the timeout of the proposal, which is the only one without fsyncs.
+// A full pipeline can exempt a leader from the timeout of the proposal, which is the only one without fsyncs.
 func checkFullPipelines(t *testing.T, fsyncDelay time.Duration) error {
 	return checkNonVotingLeaders(t, 3, fsyncDelay, func(faulty []*simHost) []*simHost {
 		for _, h := range faulty {
@@ -119,10 +119,9 @@ func proposeWithoutInterval(h *simHost) {
 
 func TestFullPipelinesBesideSlowDisksKeepPromisedLatency(t *testing.T) {
 	t.Parallel()
-	if err := checkFullPipelines(t, 100*time.Millisecond); err != nil {
+	if err := errors.Join(checkFullPipelines(t, 100*time.Millisecond), checkFullPipelines(t, 200*time.Millisecond)); err != nil {
 		t.Error(err)
 	}
-	suite.ExpectFailure(t, suite.KnownBug{Name: "selective-proposals-beside-slow-disks"}, func() error { return checkFullPipelines(t, 200*time.Millisecond) })
 }
 
 // An idle cluster waits for no running fsync. A block of version 4 waits for the spool before the vote log.

@@ -42,10 +42,10 @@ type marginEstimator struct {
 }
 
 // getMargin returns the part of the leader timeout that exceeds the delays of its steps.
-func (c *Core) getMargin() time.Duration {
-	// On a slow network the margin must still cover a retransmission, or the fetch of an envelope.
-	return max(timeoutMargin, c.timing.roundTrip, c.estimator.margin)
-}
+func (c *Core) getMargin() time.Duration { return max(c.getLeastMargin(), c.estimator.margin) }
+
+// getLeastMargin covers a retransmission, or the fetch of an envelope, on a slow network too.
+func (c *Core) getLeastMargin() time.Duration { return max(timeoutMargin, c.timing.roundTrip) }
 
 // updateMargin decays the margin, and limits the measurement to the time in which keepalives arrive.
 func (c *Core) updateMargin() {

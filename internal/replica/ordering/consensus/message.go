@@ -18,7 +18,9 @@ const (
 	messageVersion = 1
 	// unsignedVersion exists only for a Proposal, which then has no signature. Earlier releases
 	// ignore it, and wait for the signed one.
-	unsignedVersion   = 2
+	unsignedVersion = 2
+	// attestedVersion exists only for a Proposal whose signature is an attestation.
+	attestedVersion   = 3
 	messageHeaderSize = 2
 	voteSize          = maxSubjectSize + 1 + len(Signature{})
 	certificateSize   = maxSubjectSize + 1 + protocol.Quorum*len(Signature{})
@@ -47,15 +49,18 @@ type Message interface {
 	readFields(input *cryptobyte.String) bool
 }
 
-// Proposal is a leader's block. The leader sends it at once with a zero Signature, and again
-// with its Notarize vote once that is durable.
+// Proposal is a leader's block. The leader sends it at once without a vote, and again with its
+// Notarize vote once that is durable. From block version 6 on, the first copy has an attestation.
 type Proposal struct {
+	// Signature is the leader's vote, its attestation, or zero.
 	Signature Signature
-	Block     *protocol.Block
+	// IsAttested is true if Signature is an attestation, which only proves who proposed Block.
+	IsAttested bool
+	Block      *protocol.Block
 }
 
 // IsSigned reports whether the proposal is also the leader's vote.
-func (p *Proposal) IsSigned() bool { return p.Signature != Signature{} }
+func (p *Proposal) IsSigned() bool { return !p.IsAttested && p.Signature != Signature{} }
 
 // Probe is a party's periodic, unsigned description of itself. It affects
 // only timing.
@@ -122,7 +127,8 @@ func ParseMessage(data []byte) (Message, error) {
 		}
 		return &Proposal{Block: block}, nil
 	}
-	if data[0] != messageVersion {
+	isAttested := data[0] == attestedVersion && data[1] == typeProposal
+	if data[0] != messageVersion && !isAttested {
 		return nil, fmt.Errorf("consensus message has version %d, expected %d", data[0], messageVersion)
 	}
 	var message Message
@@ -130,7 +136,7 @@ func ParseMessage(data []byte) (Message, error) {
 	case typeVote:
 		message = new(Vote)
 	case typeProposal:
-		message = new(Proposal)
+		message = &Proposal{IsAttested: isAttested}
 	case typeCertificate:
 		message = new(Certificate)
 	case typeProbe:
@@ -227,14 +233,18 @@ func (c *Certificate) readFields(input *cryptobyte.String) bool {
 // Marshal implements Message.
 func (p *Proposal) Marshal() []byte {
 	block := p.Block.Marshal()
-	if !p.IsSigned() {
+	if p.Signature == (Signature{}) {
 		return append([]byte{unsignedVersion, typeProposal}, block...)
 	}
-	return append(append(startMessage(typeProposal, len(p.Signature)+len(block)), p.Signature[:]...), block...)
+	data := startMessage(typeProposal, len(p.Signature)+len(block))
+	if p.IsAttested {
+		data[0] = attestedVersion
+	}
+	return append(append(data, p.Signature[:]...), block...)
 }
 
 func (p *Proposal) readFields(input *cryptobyte.String) bool {
-	return input.CopyBytes(p.Signature[:]) && p.IsSigned() && readBlock(input, &p.Block)
+	return input.CopyBytes(p.Signature[:]) && p.Signature != Signature{} && readBlock(input, &p.Block)
 }
 
 // Marshal implements Message.

@@ -17,6 +17,7 @@ func listSampleMessages() []Message {
 		vote,
 		&Proposal{Signature: vote.Signature, Block: block},
 		&Proposal{Block: block},
+		attestBlock(1, &protocol.Block{Version: protocol.BlockVersion6, Height: 1, View: block.View, TimestampMS: block.TimestampMS}),
 		certificate,
 		signTestVote(1, makeNullifySubject(block, 2)),
 		makeCertificate(makeNullifySubject(block, 2)),

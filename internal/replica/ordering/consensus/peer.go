@@ -48,6 +48,9 @@ type peer struct {
 
 	answerBudget, emptyBlockBudget *rate.Limiter
 
+	// equivocatedTerm is the last term in which the peer has provably proposed two blocks for one view.
+	equivocatedTerm uint64
+
 	penalizedUntil instant
 	nextResendAt   instant
 }
@@ -77,11 +80,16 @@ func (p *peer) listLatestVotes() []*Vote {
 
 // verifyRelayedVote verifies a signature that from passed on.
 func (c *Core) verifyRelayedVote(from protocol.PartyID, vote Vote) bool {
+	return c.verifyRelayedSignature(from, func() bool { return c.scheme.verifyVote(vote) })
+}
+
+// verifyRelayedSignature calls isValid unless from has recently sent an invalid signature.
+func (c *Core) verifyRelayedSignature(from protocol.PartyID, isValid func() bool) bool {
 	p := &c.peers[from]
 	if c.now < p.penalizedUntil {
 		return false
 	}
-	if !c.scheme.verifyVote(vote) {
+	if !isValid() {
 		p.penalizedUntil = c.now + forgeryPenalty
 		return false
 	}

@@ -18,6 +18,7 @@ func (c *Core) advancePipeline() {
 			c.castVote(Subject{Kind: Finalize, View: notarization.View, Digest: notarization.Digest})
 		}
 	}
+	c.relayProposals()
 	view, digest, ok := c.findPipelineHead()
 	switch {
 	case !ok:
@@ -98,32 +99,16 @@ func (c *Core) proposeBlock(view uint64, parentDigest protocol.Digest) {
 	// The blocks of a backlog follow each other at once. A late block shortens the next
 	// interval, so that envelopes which arrive at the block rate, with jitter, do not wait.
 	if len(block.Envelopes) == 0 || !c.payloads.HasWork(append(ancestors, block)) {
-		c.term.nextBlockAt = max(c.term.nextBlockAt+c.getBlockInterval(), c.now+c.getBlockInterval()/2)
+		interval := max(c.getBlockInterval(), c.computeBlockInterval(c.getActiveClaim()))
+		c.term.nextBlockAt = max(c.term.nextBlockAt+interval, c.now+interval/2)
 	}
-	c.sendImmediately(c.others, &Proposal{Block: block})
-	c.castVote(Subject{Kind: Notarize, View: view, Digest: c.chain.addBlock(block, block.ComputeDigest()).digest})
+	subject := Subject{Kind: Notarize, View: view, Digest: c.chain.addBlock(block, block.ComputeDigest()).digest}
+	c.sendImmediately(c.others, c.buildEarlyProposal(block, subject))
+	c.castVote(subject)
 	c.changed = true
 }
 
 func (c *Core) getClockMS() uint64 { return uint64(c.clock.UnixMilli()) }
-
-func (c *Core) handleProposal(from protocol.PartyID, proposal *Proposal) {
-	view := proposal.Block.View
-	if from != GetLeader(view) || !c.isInWindow(view) {
-		return
-	}
-	r := c.getRound(view)
-	if r.proposal != nil && (!proposal.IsSigned() || r.notarize.received.Contains(from)) {
-		return
-	}
-	subject := Subject{Kind: Notarize, View: view, Digest: proposal.Block.ComputeDigest()}
-	if r.proposal == nil {
-		r.proposal, c.changed = c.chain.addBlock(proposal.Block, subject.Digest), true
-	}
-	if proposal.IsSigned() {
-		c.handleVote(from, &Vote{Subject: subject, Signer: from, Signature: proposal.Signature})
-	}
-}
 
 // notarizeProposals votes for the valid proposals from view on, in slot order.
 // It checks those above a Pending one too, so that their fetches overlap.

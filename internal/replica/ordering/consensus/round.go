@@ -18,7 +18,12 @@ const slotWindow = 256
 type round struct {
 	notarize, finalize tally
 	// proposal is the leader's first one.
-	proposal *heldBlock
+	proposal   *heldBlock
+	proposedAt instant
+	// evidence is the first proposal whose signature this party has verified, or nil. It is for evidenceDigest.
+	evidence       *Proposal
+	evidenceDigest protocol.Digest
+	isRelayed      bool
 	// preparedSequence is the Sequence of the Output that writes this party's prepared vote for
 	// proposal. It is 0 if there is no such vote, or once that is cast.
 	preparedSequence uint64
@@ -190,6 +195,10 @@ func (c *Core) handleCertificate(from protocol.PartyID, certificate *Certificate
 		// The votes that did not reach this party may not have reached others either.
 		c.sendMessage(c.others.Without(from), certificate)
 	}
+	if certificate.Kind == Nullify && certificate.View == c.certifiedView && c.hasAttributableProposals() {
+		// The leader may build on it, and show it to only some parties. An own vote in it has already left this host.
+		c.sendImmediately(c.others.Without(from), certificate)
+	}
 	c.addCertificate(certificate)
 }
 
@@ -240,6 +249,9 @@ func (c *Core) storeCertificate(certificate *Certificate) {
 	isNewTerm := GetTerm(certificate.View) > c.getTerm()
 	if isNewTerm {
 		c.countTermChange()
+	}
+	if certificate.View > c.certifiedView {
+		c.recordFullPipeline()
 	}
 	switch certificate.Kind {
 	case Notarize:

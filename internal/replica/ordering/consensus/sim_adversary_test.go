@@ -133,6 +133,10 @@ func (s *simulation) forgeMessage(message Message) Message {
 		} else {
 			message.View += MakeView(s.random.Uint64N(3)+1, 0)
 		}
+	case *Proposal:
+		if message.IsAttested {
+			message.Block.TimestampMS++
+		}
 	case *BackfillBlock:
 		message.Block.TimestampMS++
 	case *Probe:

@@ -229,7 +229,7 @@ func (c *checker) observeMessage(h *simHost, data []byte) {
 			c.checkFirstDisclosure(h, message.Subject)
 		}
 	case *Proposal:
-		if digest := c.observeBlock(message.Block); message.IsSigned() {
+		if digest := c.observeBlock(message.Block); message.IsSigned() && GetLeader(message.Block.View) == h.id {
 			c.checkVote(h, Subject{Kind: Notarize, View: message.Block.View, Digest: digest})
 		}
 	}

@@ -41,6 +41,21 @@ func (checksumScheme) verifyVote(vote Vote) bool {
 	return binary.BigEndian.Uint64(vote.Signature[:]) == computeChecksum(&vote)
 }
 
+func (s checksumScheme) signAttestation(subject Subject) Signature {
+	return attestWithChecksum(s.self, subject)
+}
+
+// attestWithChecksum returns a checksum that is valid as no vote.
+func attestWithChecksum(signer protocol.PartyID, subject Subject) Signature {
+	signature := signWithChecksum(signer, subject).Signature
+	signature[1]++
+	return signature
+}
+
+func (checksumScheme) verifyAttestation(subject Subject, signature Signature) bool {
+	return signature == attestWithChecksum(GetLeader(subject.View), subject)
+}
+
 // simEvent is a message for host, or a call of action.
 type simEvent struct {
 	host   *simHost

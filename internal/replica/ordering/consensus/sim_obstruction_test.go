@@ -111,7 +111,7 @@ func (s *schedule) obstructMessage(from, to *simHost, data []byte) bool {
 	case typeCertificate, typeBackfillBlock:
 		return !o.withholdsCertificates
 	case typeProbe:
-		s.deliverLate(from, to, s.falsifyProbe(mustParse(data).(*Probe), to).Marshal(), 0)
+		s.deliverLate(from, to, s.falsifyProbe(mustParse(data).(*Probe), from, to).Marshal(), 0)
 		if o.repeatsQueries {
 			s.deliverLate(from, to, (&Query{Challenge: [32]byte{byte(s.random.Uint32())}, Sequence: 1}).Marshal(), 0)
 		}
@@ -132,8 +132,11 @@ func (s *schedule) obstructMessage(from, to *simHost, data []byte) bool {
 	return false
 }
 
-func (s *schedule) falsifyProbe(probe *Probe, to *simHost) *Probe {
+func (s *schedule) falsifyProbe(probe *Probe, from, to *simHost) *Probe {
 	o := &s.obstruction
+	if s.claimedSyncDelay != nil {
+		probe.EchoesUS[from.id-1] = uint64(s.claimedSyncDelay.Microseconds())
+	}
 	probe.Voting = probe.Voting || o.claimsToVote
 	probe.EchoesUS[to.id-1] += uint64(o.echoOffset.Microseconds())
 	switch term := GetTerm(s.checker.highestView); o.targetPolicy {

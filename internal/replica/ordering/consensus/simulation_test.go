@@ -38,6 +38,8 @@ type schedule struct {
 	hasActivations bool
 	// isFlooded makes checkLiveness fill the mempools once the quorum has recovered.
 	isFlooded bool
+	// claimedSyncDelay, unless it is nil, is what the obstructing parties state about their disks.
+	claimedSyncDelay *time.Duration
 }
 
 func newSchedule(seed uint64) *schedule {

@@ -26,6 +26,8 @@ type termState struct {
 	firstParents []protocol.Digest
 	// nextBlockAt paces the leader's proposals, or another party's Notarize votes.
 	nextBlockAt instant
+	// fullAt is when a certificate last made room in a full pipeline.
+	fullAt instant
 	// hasInvalidProposal is true while an invalid proposal blocks the pipeline.
 	hasInvalidProposal bool
 	// timedOutUntil is the time until which this party's last timeout explains a term change.

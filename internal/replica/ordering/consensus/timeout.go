@@ -17,6 +17,8 @@ const (
 	// maxExtension, plus one delay, is the longest that fetches can postpone a timeout. Two
 	// faulty leaders in a row then cost under 2 s at a round trip of 80 ms.
 	maxExtension = 8 * timeoutMargin
+	// minLargeBlockBytes is half of the least size into which the mempool splits a backlog.
+	minLargeBlockBytes = 256 << 10
 )
 
 // The steps from a ready envelope to its finalization, as numbers of one-way delays.
@@ -34,6 +36,9 @@ type timing struct {
 	peerSyncDelay, ownSyncDelay time.Duration
 	// hiddenSyncDelay is the part of ownSyncDelay that no two peers share. It is in no peer's peerSyncDelay.
 	hiddenSyncDelay time.Duration
+	// claimedSyncDelay is the highest delay that one party states, up to maxClaimedSyncDelay. It may be false, and
+	// is zero unless proposals are attributable.
+	claimedSyncDelay time.Duration
 	// dueAt is the time since which this party expects a finalization. It may be
 	// in the future.
 	dueAt instant
@@ -93,16 +98,27 @@ func (c *Core) updateDueTime() {
 // getStepTimeout returns the time from a due finalization by which step must be complete. A proposal
 // waits for no disk, only for the block interval. The later steps wait for the spool and for each vote.
 func (c *Core) getStepTimeout(step time.Duration) time.Duration {
-	diskTime := (step + 1) * c.timing.getSyncDelay()
+	t := &c.timing
+	// A claim may be false. So it does not add to a raised margin, and gains at most 2.25 fsyncs of 200 ms
+	// for the notarization and 3.75 for the finalization.
+	claimedTime := min(c.computeDiskTime(step, t.claimedSyncDelay), (2*step-1)*maxClaimedSyncDelay/2)
+	return step*t.getDelay() + max(c.computeDiskTime(step, t.getSyncDelay())+c.getMargin(), claimedTime+c.getLeastMargin())
+}
+
+// computeDiskTime returns the time that syncDelay adds to step.
+func (c *Core) computeDiskTime(step, syncDelay time.Duration) time.Duration {
 	if step == stepProposal {
-		diskTime = c.computeBlockInterval(c.timing.getSyncDelay()) - c.computeBlockInterval(0)
+		return c.computeBlockInterval(syncDelay) - c.computeBlockInterval(0)
 	}
-	return step*c.timing.getDelay() + diskTime + c.getMargin()
+	return (step + 1) * syncDelay
 }
 
 func (c *Core) isLeaderSuspected() bool {
 	leader := GetLeader(c.certifiedView)
-	if leader == 0 || c.term.hasInvalidProposal || leader != c.self && (!c.isReachable(leader) || c.isLeaderAbsent(leader)) {
+	if leader == 0 || c.term.hasInvalidProposal || c.peers[leader].equivocatedTerm == c.getTerm() {
+		return true
+	}
+	if leader != c.self && (!c.isReachable(leader) || c.isLeaderAbsent(leader)) {
 		return true
 	}
 	// A leader stops voting for a moment if one finalization delivers more blocks than
@@ -147,20 +163,58 @@ func (c *Core) hasTimedOut() bool {
 	if !c.hasReached(start + c.getStepTimeout(stepProposal)) {
 		return false
 	}
-	// isLate examines the oldest envelope that is not in the chain up to digest.
-	isLate := func(step time.Duration, digest protocol.Digest) bool {
-		branch, _, _ := c.chain.collectBranch(digest)
-		readyAt, ok := c.payloads.GetWaitingSince(c.listBlocks(branch))
-		return ok && c.hasReached(max(readyAt.Sub(c.start), start)+c.getStepTimeout(step))
+	return c.isProposalLate(start) || c.hasReached(max(c.findOldestOmitted(c.getCertifiedDigest()), start)+c.getStepTimeout(stepNotarization)) ||
+		c.hasReached(start+c.getStepTimeout(stepFinalization))
+}
+
+// findOldestOmitted returns the time at which the oldest envelope outside the chain up to digest was ready, or never.
+func (c *Core) findOldestOmitted(digest protocol.Digest) instant {
+	branch, _, _ := c.chain.collectBranch(digest)
+	if readyAt, ok := c.payloads.GetWaitingSince(c.listBlocks(branch)); ok {
+		return readyAt.Sub(c.start)
 	}
+	return never
+}
+
+// isProposalLate reports whether the leader has omitted an envelope although it could have proposed it.
+func (c *Core) isProposalLate(start instant) bool {
 	headView, headDigest, isOnBranch := c.findPipelineHead()
 	if accepted := c.term.accepted; accepted != nil {
 		headView, headDigest = accepted.block.View, accepted.digest
 	}
-	// The leader's position can be as low as the last finalization, and its pipeline is then full.
-	hasRoom := headView < max(c.finalizedView, MakeView(c.getTerm(), 0))+c.limits.pipelineDepth
-	return isOnBranch && hasRoom && isLate(stepProposal, headDigest) || isLate(stepNotarization, c.getCertifiedDigest()) ||
-		c.hasReached(start+c.getStepTimeout(stepFinalization))
+	if !isOnBranch {
+		return false
+	}
+	readyAt, timeout := c.findOldestOmitted(headDigest), c.getStepTimeout(stepProposal)
+	if !c.hasReached(max(readyAt, start) + timeout) {
+		return false
+	}
+	// A full pipeline is no excuse if its last block could have had the envelope.
+	if r := c.rounds[headView]; r != nil && r.proposal != nil && r.proposedAt >= readyAt+timeout && !isLarge(r.proposal.block) {
+		return true
+	}
+	// A leader of an earlier release can fill its pipeline while its position is as low as the last finalization.
+	if !c.hasAttributableProposals() {
+		return headView < max(c.finalizedView, MakeView(c.getTerm(), 0))+c.limits.pipelineDepth
+	}
+	return c.isInPipeline(headView+1) && c.hasReached(c.term.fullAt+timeout)
+}
+
+// recordFullPipeline is called just before the position rises. The leader can use the new room only from now on.
+func (c *Core) recordFullPipeline() {
+	lastView := c.certifiedView + c.limits.pipelineDepth
+	if r := c.rounds[lastView]; r != nil && (r.proposal != nil || r.notarize.received.Contains(c.self)) {
+		c.term.fullAt = c.now
+	}
+}
+
+// isLarge reports whether block can be one part of a backlog, and so lack older envelopes.
+func isLarge(block *protocol.Block) bool {
+	byteCount := 0
+	for _, ref := range block.Envelopes {
+		byteCount += int(ref.Size)
+	}
+	return byteCount >= minLargeBlockBytes || len(block.Envelopes) == protocol.MaxBlockEnvelopes
 }
 
 // isOverdue reports whether a finalization takes longer than it does without a lost message.

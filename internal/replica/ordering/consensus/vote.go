@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	voteContext    = "custody/vote/v1"
-	maxSubjectSize = 1 + 8 + 32 + 8
+	voteContext        = "custody/vote/v1"
+	attestationContext = "custody/attestation/v1"
+	maxSubjectSize     = 1 + 8 + 32 + 8
 )
 
 // VoteKind is one of the three votes of Simplex.
@@ -103,6 +104,10 @@ func buildVoteInput(clusterID protocol.Digest, subject Subject) []byte {
 	return protocol.BuildSigningInput(voteContext, clusterID, subject.appendTo(make([]byte, 0, maxSubjectSize)))
 }
 
+func buildAttestationInput(clusterID protocol.Digest, subject Subject) []byte {
+	return protocol.BuildSigningInput(attestationContext, clusterID, subject.appendTo(make([]byte, 0, maxSubjectSize)))
+}
+
 // VerifyFinalization checks that certificate is a finalization of block by the
 // members of its epoch, which is that of membership or an earlier one.
 func VerifyFinalization(membership *protocol.Membership, block *protocol.Block, certificate []byte) error {
@@ -139,6 +144,9 @@ func parseFinalization(block *protocol.Block, data []byte) (*Certificate, error)
 type signatureScheme interface {
 	signVote(subject Subject) *Vote
 	verifyVote(vote Vote) bool
+	// An attestation is a leader's signature on the subject of its proposal. It is valid as no vote.
+	signAttestation(subject Subject) Signature
+	verifyAttestation(subject Subject, signature Signature) bool
 }
 
 type ed25519Scheme struct {
@@ -154,4 +162,12 @@ func (s *ed25519Scheme) signVote(subject Subject) *Vote {
 
 func (s *ed25519Scheme) verifyVote(vote Vote) bool {
 	return curve.VerifyWithTable(s.membership.GetParty(vote.Signer).ReplicaKey, buildVoteInput(s.clusterID, vote.Subject), vote.Signature[:])
+}
+
+func (s *ed25519Scheme) signAttestation(subject Subject) Signature {
+	return Signature(ed25519.Sign(s.privateKey, buildAttestationInput(s.clusterID, subject)))
+}
+
+func (s *ed25519Scheme) verifyAttestation(subject Subject, signature Signature) bool {
+	return curve.VerifyWithTable(s.membership.GetParty(GetLeader(subject.View)).ReplicaKey, buildAttestationInput(s.clusterID, subject), signature[:])
 }
