@@ -5,7 +5,7 @@ Status: open. Rank 2.
 **Found by** the model that fixed [leaders that propose nothing](faulty-leaders-beside-slow-disks.md), when it looked for the best remaining attack.
 
 **How it shows.** The leader and its successor send their proposals to three honest parties, cast no vote and never ask for a later term. The table has the simulated p99 in ms of the 10 s from the onset,
-at a round trip of 30 ms and with blocks of version 5. The figures before [that fix](../proposals-ahead-of-the-disk.md) are in parentheses. It was not run on real processes.
+at a round trip of 30 ms and with blocks of version 5. The figures before [that fix](../proposals-ahead-of-the-disk.md) are in parentheses. Real processes took 3.8 s with three disks at 200 ms.
 
 | An fsync takes, ms | One slow disk | Three | Five |
 |--:|--:|--:|--:|
@@ -29,21 +29,21 @@ To expose that, the early proposal needs a signature that is no vote, and a part
 
 Each cell is the highest p99 in ms with fsyncs of 200 ms, for one slow disk and for three or five. It covers blocks of version 4 and 5, and faulty parties that do and do not ask for later terms, with one seed.
 
-| The two leaders cast no vote, and | Now | Relay | Relay and room | Relay and no exemption |
+| The two leaders cast no vote, and | Then | Relay | Relay and room | Relay and no exemption |
 |---|--:|--:|--:|--:|
 | propose as usual | 2,040; 1,484 | 2,148; 1,484 | 2,148; 1,484 | 2,148; 1,484 |
 | propose to three honest parties | 2,438; 3,362 | 1,839; 1,484 | 2,449; 1,484 | 2,450; 1,484 |
 | send the other two another block | 2,439; 3,362 | 3,061; 1,527 | 3,336; 1,527 | 2,059; 1,527 |
 | fill the pipeline with empty blocks | 2,381; 3,572 | 2,551; 3,579 | 2,542; 2,208 | 2,492; 1,888 |
 
-With today's code, these and three more attacks reached 1,974 ms with fsyncs of 100 ms, and 2,744 ms with 150 ms. The three were to propose nothing, to censor, and a faulty submitter that omits two voters.
+With the code of that time, these and three more attacks reached 1,974 ms with fsyncs of 100 ms, and 2,744 ms with 150 ms. The three were to propose nothing, to censor, and a faulty submitter that omits two voters.
 With one disk at 200 ms they reached 2.3 to 2.9 s.
 
-**Why it is open.** The relay removes the attack that gave this file its name, and would let its test pass. But the faulty leaders would only choose the last row, so the promise would gain nothing for a new signature and a new message.
-Two leaders that merely propose nothing already cost 1.7 to 1.8 s, because each term change waits for an fsync. So an attack needs only one more wait for a disk.
+**Fix, from block version 6 on.** The leader signs its early proposals, voters relay them while disks are slow, a full pipeline no longer excuses a censor, and the timeouts follow one party's slow disk within a bound.
+With fsyncs of 200 ms, the worst of twelve simulated attacks fell from 3.8 s to 2.2 s, and with 175 ms it is 1.8 s. [The decision](../relayed-proposals.md) has the figures, those of real processes, and the cost.
 
-One slow disk has a cause of its own. The faulty parties report fast disks and cast no vote, so no timeout allows for the slow one, and the term rises by 6 to 11 until the margin has backed off.
-If the timeouts followed the report of one slow party, a faulty party could raise them.
+**Why it is open.** With three or more disks at 200 ms, two leaders that propose only empty blocks still cost 2.06 to 2.17 s, and two that propose nothing 1.93 to 1.98 s. Each is replaced one timeout of the proposal after its fault.
+The rest is fsyncs in series: the spool, two `nullify` votes, `notarize`, `finalize` and the store, each behind a running one. Blocks of version 5 keep the old figures except for full pipelines, because the previous release signs no early proposal.
 
-**Test.** `TestSelectiveProposalsBesideSlowDisksKeepPromisedLatency` requires the promise with one disk at 200 ms and with three at 100 ms. It is an expected failure with three at 200 ms.
-`TestFullPipelinesBesideSlowDisksKeepPromisedLatency` does the same for the last row, with three disks.
+**Test.** `TestLeaderAttacksBesideSlowDisksKeepPromisedLatency` requires the promise, and `TestFaultyLeadersBesideSlowDisks` runs real processes. `TestCensorsBesideSlowDisksKeepPromisedLatency` is the expected failure for version 6,
+and `TestSelectiveProposalsBesideSlowDisksKeepPromisedLatency` that for the earlier versions.
