@@ -214,8 +214,6 @@ func (c *Core) addCertificate(certificate *Certificate) {
 	}
 	if certificate.Kind == Finalize && certificate.View <= c.certifiedView {
 		c.deferRecord(certificate)
-	} else if certificate.Kind == Nullify {
-		c.deferNullification(certificate)
 	} else {
 		// Every later vote follows this record, so the certificate that admits a vote
 		// is durable before the vote is sent.
@@ -231,7 +229,7 @@ func (c *Core) addCertificate(certificate *Certificate) {
 }
 
 // findOwnSequence returns the Sequence of the Output that writes this party's vote in certificate,
-// or 0 if it has none. Without a tally, that is the current Output, which then writes certificate itself.
+// or 0 if it has none. The current Output writes certificate itself.
 func (c *Core) findOwnSequence(certificate *Certificate) uint64 {
 	if !certificate.Signers.Contains(c.self) {
 		return 0
@@ -239,7 +237,6 @@ func (c *Core) findOwnSequence(certificate *Certificate) uint64 {
 	if t := c.getTally(certificate.Subject); t != nil && t.received.Contains(c.self) {
 		return t.ownSequence
 	}
-	c.writeDeferredRecords()
 	return c.voteLog.sequence + 1
 }
 

@@ -42,9 +42,6 @@ type voteLog struct {
 	// one, recordedView is the view of the last finalization in the records.
 	deferred     *Certificate
 	recordedView uint64
-	// deferredNullifications are those of the current term that have allowed no vote yet. An
-	// fsync of their own would be running when the term's first vote needs one.
-	deferredNullifications []*Certificate
 	// sequence and requiredSequence are the Sequence and RequiredSequence of the last Output.
 	sequence, requiredSequence uint64
 	// hasRecordedRejoin is true if the party had rejoined by that Output. A replacement clears it.
@@ -104,21 +101,12 @@ func encodeMessageRecord(message Message) []byte {
 }
 
 func (c *Core) appendRecord(record []byte) {
-	c.writeDeferredRecords()
+	if deferred := c.voteLog.deferred; deferred != nil {
+		c.voteLog.deferred = nil
+		c.persistMessage(deferred)
+	}
 	c.output.Records = append(c.output.Records, record)
 	c.voteLog.size += len(record)
-}
-
-func (c *Core) writeDeferredRecords() {
-	log := &c.voteLog
-	certificates := log.deferredNullifications
-	if log.deferred != nil {
-		certificates = append(certificates, log.deferred)
-	}
-	log.deferred, log.deferredNullifications = nil, nil
-	for _, certificate := range certificates {
-		c.persistMessage(certificate)
-	}
 }
 
 func (c *Core) persistMessage(message Message) { c.appendRecord(encodeMessageRecord(message)) }
@@ -127,12 +115,6 @@ func (c *Core) persistMessage(message Message) { c.appendRecord(encodeMessageRec
 func (c *Core) deferRecord(finalization *Certificate) {
 	c.voteLog.recordedView = c.getRecordedView()
 	c.voteLog.deferred = finalization
-}
-
-// deferNullification writes nullification ahead of the next record, unless a later term begins first.
-func (c *Core) deferNullification(nullification *Certificate) {
-	isOutdated := func(deferred *Certificate) bool { return deferred.View < nullification.View }
-	c.voteLog.deferredNullifications = append(slices.DeleteFunc(c.voteLog.deferredNullifications, isOutdated), nullification)
 }
 
 // getRecordedView returns the highest finalized view in the records so far.
