@@ -60,10 +60,11 @@ Only a `nullify` vote that needs no fsync would remove that, and it would change
   But censors beside three disks rose from 2,012 to 2,103 ms. That gain did not justify a change of what is durable. It is in the commit "Defer the record of a nullification to the term's first vote".
 - **Following the claim once half of the pipeline is in use.** At a round trip of 80 ms that is the normal state, so one slow disk among seven raised the p99 from 262 to 292 ms. The claim now counts only while a finalization is late.
 - **Noticing a full pipeline only at the deadline.** Room that appeared just before it left an honest leader no time. I found that by reading; no schedule had shown it.
-
 - **The budget for hedges**, which was added meanwhile, undid much of the gain: 3.4 s with one slow disk and no term change. The backlog of a stall used up the budget on the two parties that withhold their shares.
   A session that waits for a party with a job older than 250 ms and twice the slack is now replaced beyond the budget. The tables above predate that budget. With it and this rule, four attacks that I repeated were as fast as there,
   except with one slow disk, where they took 1.7 s.
+- **The checker reported a block that could be certified without its parent**, in seed 17 of the new schedules with slow disks. A voter had cast both votes and formed the child's notarization with its own, and crashed before it had sent either.
+  Both votes were durable and binding, and both blocks' envelopes were in its spool, as step 2 of the safety proof needs. The checker counted only the vote inside the certificate. It now counts the parent's too, if those conditions hold.
 
 ## Cost
 

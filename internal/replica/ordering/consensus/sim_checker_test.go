@@ -182,13 +182,13 @@ func (c *checker) observeBlock(block *protocol.Block) protocol.Digest {
 
 // observeVoteLog sees the records of a crashed host. A durable vote counts as cast
 // even if it was not sent, because it can leave the host inside a certificate. One that may be
-// prepared cannot, unless that certificate is durable too.
+// prepared cannot, unless that certificate, or one for a descendant, is durable too.
 func (c *checker) observeVoteLog(h *simHost) {
 	if _, isEarlier := convertVoteLog(&h.sim.membership, h.id, h.disk.records); isEarlier {
 		return
 	}
 	// Compaction writes certificates first, but only the votes are in signing order.
-	var certified []Subject
+	var certified, prepared []Subject
 	for _, record := range h.disk.records {
 		if record[0] != recordVersion || record[1] != recordMessage {
 			continue
@@ -201,6 +201,8 @@ func (c *checker) observeVoteLog(h *simHost) {
 			mayBePrepared := message.Kind == Notarize && block != nil && block.Version >= protocol.BlockVersion5 && GetLeader(block.View) != h.id
 			if message.Signer == h.id && !mayBePrepared {
 				c.checkVote(h, message.Subject)
+			} else if message.Signer == h.id {
+				prepared = append(prepared, message.Subject)
 			}
 		case *Certificate:
 			if message.Signers.Contains(h.id) {
@@ -209,8 +211,21 @@ func (c *checker) observeVoteLog(h *simHost) {
 		}
 	}
 	for _, subject := range certified {
-		c.checkVote(h, subject)
+		c.checkCertifiedVote(h, subject, prepared)
 	}
+}
+
+// checkCertifiedVote first counts the vote for an uncertified parent, which h may have cast but not yet sent.
+// That vote must be among the recorded ones, and the parent's envelopes must be on disk.
+func (c *checker) checkCertifiedVote(h *simHost, subject Subject, recorded []Subject) {
+	if block := c.blocks[subject.Digest]; subject.Kind == Notarize && block != nil {
+		parent := Subject{Kind: Notarize, View: block.ParentView, Digest: block.Parent}
+		isMissing := func(ref protocol.EnvelopeRef) bool { return !h.isSpooled(ref.Digest) }
+		if !c.isCertifiable[parent] && slices.Contains(recorded, parent) && !slices.ContainsFunc(c.blocks[parent.Digest].Envelopes, isMissing) {
+			c.checkCertifiedVote(h, parent, recorded)
+		}
+	}
+	c.checkVote(h, subject)
 }
 
 // observeMessage sees every message that leaves a host.
