@@ -180,7 +180,7 @@ func (p *fakeParty) runJob(job *wire.Job) *wire.JobResult {
 	signers, nonces := protocol.PartySet(job.Signers), p.nonces[job.FirstSequence:]
 	if job.Kind == wire.Job_KIND_CHECKPOINT {
 		head := receipt.Checkpoint{Origin: p.cluster.identities.Genesis.Origin, Size: result.Checkpoint.Size, Root: [32]byte(result.Checkpoint.Root)}
-		prepared := assert.RequireValue(frost.PrepareShareFromSums(p.id, signers, job.SigningPackage, &testLogKey.PublicKey, head.Body()))
+		prepared := assert.RequireValue(frost.PrepareSharesFromSums(p.id, frost.Package{Signers: signers, Points: job.SigningPackage, PublicKeys: [][32]byte{testLogKey.PublicKey}, Messages: [][]byte{head.Body()}}))[0][0]
 		result.Shares = assert.RequireValue(prepared.AppendShare(nil, &testLogShares[p.id-1].Secret, &nonces[0]))
 		return result
 	}
@@ -204,7 +204,7 @@ func (p *fakeParty) runJob(job *wire.Job) *wire.JobResult {
 		}
 	}
 	clear(nonces[:len(job.Positions)]) // AppendShares refuses a nonce that is named again.
-	for i, prepared := range assert.RequireValue(frost.PrepareShares(p.id, signers, signingPackage, publicKeys, result.Messages[:len(keys)])) {
+	for i, prepared := range assert.RequireValue(frost.PrepareShares(p.id, frost.Package{Signers: signers, Points: signingPackage, PublicKeys: publicKeys, Messages: result.Messages[:len(keys)]}))[0] {
 		result.Shares = assert.RequireValue(frost.AppendShares(result.Shares, []frost.ShareInput{{Prepared: &prepared, Secret: &testShares[p.id-1].Secret, Tweak: &keys[i].Tweak, Nonce: &loggedNonces[i]}}))
 	}
 	result.Messages = nil

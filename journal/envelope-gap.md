@@ -53,6 +53,17 @@ An envelope still costs the parties about 3.6 ms at the margin, from 2,254 to 4,
 I did not build this. On one machine the log key took 37% of the signers' time for envelopes of three payouts, or 0.7 ms an envelope. With its five jobs in the relays, that is at most a fifth of an envelope's cost.
 It would need a coordinator among the parties and a further network delay or a second protocol, and one staller would delay every client.
 
+Most of that time is the fixed cost of arithmetic on one point, so the signer now does it for several jobs at once instead. Each session keeps its own nonces and binding factor. The jobs for one checkpoint collect while one worker signs the first,
+and small jobs of payouts wait for up to 8 ms, or for their evidence. `BenchmarkSmallPackages` gives these µs for one job, with AVX-512 on a busy machine.
+
+| Job | Alone | Among 4 | Among 16 |
+|---|--:|--:|--:|
+| the log key | 68 | 30 | 15 |
+| 3 payouts | 108 | 54 | 27 |
+| 60 payouts | 449 | 318 | 307 |
+
+After an invalid package the batch is checked again one job at a time, so a faulty coordinator can at most bring back the earlier cost, plus that of the batch.
+
 ## Penalties of early proposals
 
 A late copy of one envelope makes its submitter's envelopes wait for five acknowledgements, for seconds and then for a minute. Among thousands of envelopes a second, each pause of a host produces one, and every party penalized all 16 submitters within a run.

@@ -28,6 +28,7 @@ type job struct {
 	id        uint64
 	account   *account
 	nonces    *nonce.Batch
+	itemCount int
 	deadline  time.Time
 	byteCount int // of the encoded request and evidence
 	// request is nil once a worker has started to prepare it.
@@ -51,10 +52,10 @@ func (s *scheduler) openJob(request *wire.SignerJob, byteCount int) error {
 		s.sendResult(request.Id, nil, err)
 		return nil
 	}
-	opened := &job{id: request.Id, account: source.account, nonces: nonces, deadline: time.Now().Add(jobTimeout), request: request}
+	opened := &job{id: request.Id, account: source.account, nonces: nonces, itemCount: int(request.Nonces.Count), deadline: time.Now().Add(jobTimeout), request: request}
 	s.jobs[opened.id] = opened
 	if s.chargeMessage(opened, byteCount, len(request.Messages) <= int(request.Nonces.Count)) {
-		opened.account.newJobs = append(opened.account.newJobs, opened)
+		s.queueNewJob(opened)
 	}
 	return nil
 }
@@ -73,7 +74,7 @@ func (s *scheduler) addEvidence(evidence *wire.JobEvidence, byteCount int) {
 	target.evidence = evidence
 	if isPreparing := target.request == nil && target.prepared == nil; !isPreparing {
 		target.removeFromNewJobs()
-		target.account.provenJobs = append(target.account.provenJobs, target)
+		target.queueProven()
 	}
 }
 
@@ -106,27 +107,48 @@ func (j *job) removeFromNewJobs() {
 	}
 }
 
-// advanceJob removes the first job from queue, prepares it if necessary, and
-// signs it if it has evidence by then. It releases the mutex for both steps.
-func (s *scheduler) advanceJob(queue *[]*job) {
-	target := (*queue)[0]
-	(*queue)[0], *queue = nil, (*queue)[1:]
-	request, prepared := target.request, target.prepared
+// queueProven takes a job that has its evidence, and that no worker has.
+func (j *job) queueProven() {
+	if j.prepared != nil && j.prepared.IsCheckpoint() {
+		j.account.provenCheckpoints = append(j.account.provenCheckpoints, j)
+	} else {
+		j.account.provenJobs = append(j.account.provenJobs, j)
+	}
+}
+
+// prepareJobs releases the mutex meanwhile. It returns those of targets that now have their evidence too.
+func (s *scheduler) prepareJobs(targets []*job) (proven []*job) {
+	requests := make([]*wire.SignerJob, len(targets))
+	for i, target := range targets {
+		requests[i], target.request = target.request, nil
+	}
+	var prepared []*gate.Job
+	var errs []error
+	s.runBatch(targets, func() { prepared, errs = s.gate.PrepareJobs(requests...) })
+	for i, target := range targets {
+		target.prepared = prepared[i]
+		switch {
+		case s.jobs[target.id] != target:
+		case errs[i] != nil:
+			s.endJob(target, nil, errs[i])
+		case target.evidence != nil:
+			proven = append(proven, target)
+		}
+	}
+	return proven
+}
+
+// signJob takes the account's first proven job, and prepares it if necessary. It releases the mutex for both steps.
+func (s *scheduler) signJob(owner *account) {
+	target := owner.provenJobs[0]
+	owner.provenJobs[0], owner.provenJobs = nil, owner.provenJobs[1:]
+	if target.request != nil && len(s.prepareJobs([]*job{target})) == 0 {
+		return
+	}
+	var shares []byte
 	var err error
-	if request != nil {
-		target.request = nil
-		s.runUnlocked(target.account, func() { prepared, err = s.gate.PrepareJob(request) })
-		target.prepared = prepared
-	}
-	switch evidence := target.evidence; {
-	case s.jobs[target.id] != target:
-	case err != nil:
-		s.endJob(target, nil, err)
-	case evidence != nil:
-		var shares []byte
-		s.runUnlocked(target.account, func() { shares, err = s.gate.SignJob(prepared, evidence, target.nonces) })
-		s.endJob(target, shares, err)
-	}
+	s.runUnlocked(owner, func() { shares, err = s.gate.SignJob(target.prepared, target.evidence, target.nonces) })
+	s.endJob(target, shares, err)
 }
 
 // endJob erases the job's nonces, if the gate has not, and then sends its result.

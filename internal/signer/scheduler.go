@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -35,10 +36,10 @@ const priorityStep = 10 * time.Millisecond
 type account struct {
 	name  string
 	pools []*pool
-	// newJobs wait to be prepared, and provenJobs have their evidence.
-	newJobs, provenJobs   []*job
-	virtualTime           time.Duration
-	busySeconds, refusals prometheus.Counter
+	// newJobs wait to be prepared. The others have their evidence, and provenCheckpoints are prepared jobs for the log key.
+	newJobs, provenJobs, provenCheckpoints []*job
+	virtualTime                            time.Duration
+	busySeconds, refusals                  prometheus.Counter
 }
 
 // scheduler owns the pools and jobs of one connection to the replica, and shares
@@ -70,6 +71,11 @@ type scheduler struct {
 	isEvicted map[uint64]bool
 	// reservedPools are the last that lacked the nonces of a job, oldest first.
 	reservedPools []*pool
+	// smallJobs, with smallItemCount items, wait for batchTimer before they become newJobs. Some may have ended.
+	smallJobs            []*job
+	smallItemCount       int
+	batchTimer           *time.Timer
+	isSigningCheckpoints bool
 }
 
 func (s *Signer) newScheduler(workerCount int, sendEvent func(*wire.SignerEvent)) *scheduler {
@@ -79,6 +85,7 @@ func (s *Signer) newScheduler(workerCount int, sendEvent func(*wire.SignerEvent)
 		limits: defaultPoolLimits, pools: make(map[uint64]*pool), jobs: make(map[uint64]*job), isEvicted: make(map[uint64]bool),
 	}
 	created.hasWork.L = &created.mutex
+	created.batchTimer = time.AfterFunc(math.MaxInt64, created.flushSmallJobs)
 	return created
 }
 
@@ -140,6 +147,7 @@ func (s *scheduler) stopWorkers() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isClosed = true
+	s.batchTimer.Stop()
 	s.hasWork.Broadcast()
 }
 
@@ -164,9 +172,13 @@ func (s *scheduler) runNextTask() (taskKind, error) {
 	owner, kind := s.selectTask()
 	switch kind {
 	case taskSign:
-		s.advanceJob(&owner.provenJobs)
+		if s.canSignCheckpoints(owner) {
+			s.signCheckpointBatch(owner)
+		} else {
+			s.signJob(owner)
+		}
 	case taskPrepare:
-		s.advanceJob(&owner.newJobs)
+		s.prepareBatch(owner)
 	case taskRefill:
 		return kind, s.refillPool(owner)
 	case taskNone:
@@ -193,9 +205,13 @@ func (s *scheduler) selectTask() (selected *account, selectedKind taskKind) {
 	return selected, selectedKind
 }
 
+func (s *scheduler) canSignCheckpoints(owner *account) bool {
+	return len(owner.provenCheckpoints) > 0 && !s.isSigningCheckpoints
+}
+
 func (s *scheduler) getMostUrgentKind(owner *account, canRefill bool) taskKind {
 	switch {
-	case len(owner.provenJobs) > 0:
+	case len(owner.provenJobs) > 0 || s.canSignCheckpoints(owner):
 		return taskSign
 	case len(owner.newJobs) > 0:
 		return taskPrepare
@@ -209,6 +225,16 @@ func (s *scheduler) getMostUrgentKind(owner *account, canRefill bool) taskKind {
 
 // runUnlocked runs work without the mutex, and charges its duration to owner.
 func (s *scheduler) runUnlocked(owner *account, work func()) {
+	owner.chargeTime(s.measureUnlocked(owner, work))
+}
+
+func (a *account) chargeTime(duration time.Duration) {
+	a.busySeconds.Add(duration.Seconds())
+	a.virtualTime += duration
+}
+
+// measureUnlocked runs work, which starts at the virtual time of owner, without the mutex.
+func (s *scheduler) measureUnlocked(owner *account, work func()) time.Duration {
 	s.virtualTime = max(s.virtualTime, owner.virtualTime)
 	if _, kind := s.selectTask(); kind != taskNone {
 		s.hasWork.Signal()
@@ -217,7 +243,6 @@ func (s *scheduler) runUnlocked(owner *account, work func()) {
 	start := time.Now()
 	work()
 	duration := time.Since(start)
-	owner.busySeconds.Add(duration.Seconds())
 	s.mutex.Lock()
-	owner.virtualTime += duration
+	return duration
 }

@@ -76,7 +76,7 @@ func BenchmarkLogKeySession(b *testing.B) {
 		sums, session := frost.SumCommitments(commitments), assert.RequireValue(frost.NewSession(f.signers, f.items, commitments))
 		for k, member := range f.members {
 			item := f.signItems[k][0]
-			prepared := assert.RequireValue(frost.PrepareShareFromSums(member, f.signers, sums, &item.Share.PublicKey, item.Message))
+			prepared := assert.RequireValue(frost.PrepareSharesFromSums(member, frost.Package{Signers: f.signers, Points: sums, PublicKeys: [][32]byte{item.Share.PublicKey}, Messages: [][]byte{item.Message}}))[0][0]
 			shares[k] = assert.RequireValue(prepared.AppendShare(nil, &item.Share.Secret, &f.nonces[k][0]))
 		}
 		signature, _, err := session.Aggregate(verifier, shares)

@@ -25,7 +25,7 @@ func signWithDerivedKeys(f *batchFixture) (shares [][]byte) {
 	signingPackage := f.createSession().GetPackage()
 	shares = make([][]byte, len(f.members))
 	for k, member := range f.members {
-		for i, prepared := range assert.RequireValue(frost.PrepareShares(member, f.signers, signingPackage, publicKeys, messages)) {
+		for i, prepared := range assert.RequireValue(frost.PrepareShares(member, frost.Package{Signers: f.signers, Points: signingPackage, PublicKeys: publicKeys, Messages: messages}))[0] {
 			shares[k] = assert.RequireValue(frost.AppendShares(shares[k], []frost.ShareInput{{Prepared: &prepared, Secret: &f.signItems[k][i].Share.Secret, Tweak: &keys[i].Tweak, Nonce: &f.nonces[k][i]}}))
 		}
 	}

@@ -57,7 +57,7 @@ func TestSignerLeavesNoSecretOnTheStack(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	f := newBatchFixture(defaultSigners, 1, 1)
 	item, nonce, consumed := f.signItems[0][0], &f.nonces[0][0], &f.nonces[1][0]
-	prepared := assert.RequireValue(frost.PrepareShares(f.members[0], f.signers, f.createSession().GetPackage(), [][32]byte{item.Share.PublicKey}, [][]byte{item.Message}))
+	prepared := assert.RequireValue(frost.PrepareShares(f.members[0], frost.Package{Signers: f.signers, Points: f.createSession().GetPackage(), PublicKeys: [][32]byte{item.Share.PublicKey}, Messages: [][]byte{item.Message}}))[0]
 	var others []*frost.Nonce
 	inputs := []frost.ShareInput{{Prepared: &prepared[0], Secret: &item.Share.Secret, Nonce: consumed}}
 	for range 8 {

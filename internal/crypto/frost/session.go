@@ -61,10 +61,10 @@ func (s *Session) buildPackage(signers protocol.PartySet) (err error) {
 	defer scratches.Put(elements)
 	statements := make([]statement, len(s.items))
 	for i, item := range s.items {
-		statements[i] = statement{&item.Key.PublicKey, item.Message}
+		statements[i] = statement{signers, &item.Key.PublicKey, item.Message}
 	}
 	s.signingPackage = sumWitnesses(s.commitments, len(s.items))
-	if s.transcripts, err = elements.completePackage(signers, s.signingPackage, statements); err != nil {
+	if s.transcripts, err = elements.completePackage(s.signingPackage, statements); err != nil {
 		return err
 	}
 	s.groupCommitments = make([]curve.Affine, len(s.items))

@@ -3,6 +3,7 @@ package frost
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/protocol"
@@ -15,35 +16,75 @@ type PreparedShare struct {
 	keyFactor     curve.Scalar // λ·c
 }
 
-// PrepareShares checks signers and signingPackage, which are untrusted, and
-// returns a PreparedShare for each message under the public key at its index.
-func PrepareShares(self protocol.PartyID, signers protocol.PartySet, signingPackage []byte, publicKeys [][32]byte, messages [][]byte) ([]PreparedShare, error) {
-	if len(publicKeys) != len(messages) {
-		return nil, fmt.Errorf("got %d public keys for %d messages", len(publicKeys), len(messages))
-	}
-	statements := make([]statement, len(messages))
-	for i, message := range messages {
-		statements[i] = statement{&publicKeys[i], message}
-	}
-	transcripts, err := verifyPackage(signers, signingPackage, statements)
-	if err != nil {
-		return nil, err
-	}
-	return prepareTranscripts(self, signers, transcripts)
+// Package is one session's signing package, with a public key and a message for each item. All of it is untrusted.
+type Package struct {
+	Signers    protocol.PartySet
+	Points     []byte
+	PublicKeys [][32]byte
+	Messages   [][]byte
 }
 
-// PrepareShareFromSums is PrepareShares for one message and a package without R,
-// which a coordinator can send before it knows the message.
-func PrepareShareFromSums(self protocol.PartyID, signers protocol.PartySet, commitmentSums []byte, publicKey *[32]byte, message []byte) (*PreparedShare, error) {
-	t, err := deriveTranscript(signers, commitmentSums, statement{publicKey, message})
+// PrepareShares checks packages, and returns a PreparedShare for each item of each. It fails
+// if any is invalid. Small packages cost far less together than one at a time.
+func PrepareShares(self protocol.PartyID, packages ...Package) ([][]PreparedShare, error) {
+	return preparePackages(self, packages, packageItemSize, verifyPackage)
+}
+
+// PrepareSharesFromSums is PrepareShares for packages without R, which a coordinator can send before it knows the message.
+func PrepareSharesFromSums(self protocol.PartyID, packages ...Package) ([][]PreparedShare, error) {
+	return preparePackages(self, packages, CommitmentSumsSize, deriveTranscripts)
+}
+
+// preparePackages takes packages with itemSize bytes for each item.
+func preparePackages(self protocol.PartyID, packages []Package, itemSize int, obtainTranscripts func([]byte, []statement) ([]transcript, error)) ([][]PreparedShare, error) {
+	points, statements, err := joinPackages(packages, itemSize)
 	if err != nil {
 		return nil, err
 	}
-	prepared, err := prepareTranscripts(self, signers, []transcript{t})
+	transcripts, err := obtainTranscripts(points, statements)
 	if err != nil {
 		return nil, err
 	}
-	return &prepared[0], nil
+	prepared := make([][]PreparedShare, len(packages))
+	for i, p := range packages {
+		if prepared[i], err = prepareTranscripts(self, p.Signers, transcripts[:len(p.Messages)]); err != nil {
+			return nil, err
+		}
+		transcripts = transcripts[len(p.Messages):]
+	}
+	return prepared, nil
+}
+
+// joinPackages returns the items of all packages, each with packageItemSize bytes of points.
+func joinPackages(packages []Package, itemSize int) (points []byte, statements []statement, err error) {
+	itemCount := 0
+	for _, p := range packages {
+		if len(p.PublicKeys) != len(p.Messages) {
+			return nil, nil, fmt.Errorf("got %d public keys for %d messages", len(p.PublicKeys), len(p.Messages))
+		}
+		if len(p.Points) != len(p.Messages)*itemSize {
+			return nil, nil, fmt.Errorf("signing package has %d bytes, expected %d for %d items", len(p.Points), len(p.Messages)*itemSize, len(p.Messages))
+		}
+		itemCount += len(p.Messages)
+	}
+	statements = make([]statement, 0, itemCount)
+	for _, p := range packages {
+		for i, message := range p.Messages {
+			statements = append(statements, statement{p.Signers, &p.PublicKeys[i], message})
+		}
+	}
+	if len(packages) == 1 && itemSize == packageItemSize {
+		return packages[0].Points, statements, nil
+	}
+	points = make([]byte, itemCount*packageItemSize)
+	unfilled := points
+	for _, p := range packages {
+		for item := range slices.Chunk(p.Points, itemSize) {
+			copy(unfilled, item)
+			unfilled = unfilled[packageItemSize:]
+		}
+	}
+	return points, statements, nil
 }
 
 func prepareTranscripts(self protocol.PartyID, signers protocol.PartySet, transcripts []transcript) ([]PreparedShare, error) {

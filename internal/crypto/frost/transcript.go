@@ -2,7 +2,6 @@ package frost
 
 import (
 	"errors"
-	"fmt"
 
 	"filippo.io/edwards25519"
 
@@ -35,8 +34,9 @@ const (
 	CommitmentSumsSize = resultIndex * curve.AffineSize
 )
 
-// statement is what one signature signs.
+// statement is what one signature signs, and who signs it.
 type statement struct {
+	signers   protocol.PartySet
 	publicKey *[32]byte
 	message   []byte
 }
@@ -55,16 +55,13 @@ type transcript struct {
 //
 // The check is essential. A coordinator that could choose R independently of ρ
 // could combine concurrent sessions into a forgery.
-func verifyPackage(signers protocol.PartySet, signingPackage []byte, statements []statement) ([]transcript, error) {
-	if len(signingPackage) != len(statements)*packageItemSize {
-		return nil, fmt.Errorf("signing package has %d bytes, expected %d for %d items", len(signingPackage), len(statements)*packageItemSize, len(statements))
-	}
+func verifyPackage(signingPackage []byte, statements []statement) ([]transcript, error) {
 	elements := acquireScratch(len(statements))
 	defer scratches.Put(elements)
 	if err := elements.setElements(signingPackage, hidingIndex, resultIndex); err != nil {
 		return nil, err
 	}
-	transcripts := elements.computeBindingFactors(signers, statements)
+	transcripts := elements.computeBindingFactors(statements)
 	elements.computeChallenges(transcripts, statements)
 
 	// 0·G = (D − R) + ρ·E is 8 times the same equation of the witnesses.
@@ -84,27 +81,19 @@ func verifyPackage(signers protocol.PartySet, signingPackage []byte, statements 
 	return transcripts, nil
 }
 
-// deriveTranscript computes D + ρ·E itself, from the witnesses of D and E.
-func deriveTranscript(signers protocol.PartySet, commitmentSums []byte, s statement) (t transcript, err error) {
-	if len(commitmentSums) != CommitmentSumsSize {
-		return t, fmt.Errorf("signing package has %d bytes, expected %d", len(commitmentSums), CommitmentSumsSize)
-	}
-	elements, signingPackage := acquireScratch(1), make([]byte, packageItemSize)
+// deriveTranscripts is verifyPackage for a package that lacks each D + ρ·E, which it computes itself.
+func deriveTranscripts(signingPackage []byte, statements []statement) ([]transcript, error) {
+	elements := acquireScratch(len(statements))
 	defer scratches.Put(elements)
-	copy(signingPackage, commitmentSums)
-	transcripts, err := elements.completePackage(signers, signingPackage, []statement{s})
-	if err != nil {
-		return t, err
-	}
-	return transcripts[0], nil
+	return elements.completePackage(signingPackage, statements)
 }
 
 // completePackage sets the witness of each D + ρ·E in signingPackage, from those of D and E.
-func (s *scratch) completePackage(signers protocol.PartySet, signingPackage []byte, statements []statement) ([]transcript, error) {
+func (s *scratch) completePackage(signingPackage []byte, statements []statement) ([]transcript, error) {
 	if err := s.setElements(signingPackage, hidingIndex, bindingIndex); err != nil {
 		return nil, err
 	}
-	transcripts := s.computeBindingFactors(signers, statements)
+	transcripts := s.computeBindingFactors(statements)
 	curve.AddMultiples(s.scalars, locateColumn(signingPackage, resultIndex), locateColumn(signingPackage, hidingIndex), locateColumn(signingPackage, bindingIndex))
 	if err := s.setElements(signingPackage, resultIndex, resultIndex); err != nil {
 		return nil, err
@@ -130,10 +119,10 @@ func encodeGroupCommitment(sum *curve.Affine) [curve.CompressedSize]byte {
 
 // computeBindingFactors returns transcripts with ρ = H(signers ‖ D ‖ E ‖ PK ‖ message),
 // from the encodings of D and E. Only the last field has a variable length. It leaves each ρ in s.scalars too.
-func (s *scratch) computeBindingFactors(signers protocol.PartySet, statements []statement) []transcript {
+func (s *scratch) computeBindingFactors(statements []statement) []transcript {
 	curve.HashToScalars(s.scalars, func(input []byte, i int) []byte {
 		encodedD, encodedE := getPoint(s.elements, i, hidingIndex).Compress(), getPoint(s.elements, i, bindingIndex).Compress()
-		input = append(append(input, bindingDomain...), byte(signers))
+		input = append(append(input, bindingDomain...), byte(statements[i].signers))
 		input = append(append(input, encodedD[:]...), encodedE[:]...)
 		return append(append(input, statements[i].publicKey[:]...), statements[i].message...)
 	})

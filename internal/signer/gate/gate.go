@@ -52,8 +52,60 @@ type Job struct {
 	prepared     []frost.PreparedShare
 }
 
-// PrepareJob does the work that needs neither the log nor a secret.
-func (g *Gate) PrepareJob(request *wire.SignerJob) (*Job, error) {
+// IsCheckpoint reports whether the job is for the log key.
+func (j *Job) IsCheckpoint() bool { return j.kind == wire.Job_KIND_CHECKPOINT }
+
+// PrepareJobs does the work that needs neither the log nor a secret. It returns a job or an error for each request.
+func (g *Gate) PrepareJobs(requests ...*wire.SignerJob) ([]*Job, []error) {
+	jobs, errs := make([]*Job, len(requests)), make([]error, len(requests))
+	packages := make([]*frost.Package, len(requests))
+	for i, request := range requests {
+		if jobs[i], errs[i] = g.decodeJob(request); errs[i] == nil && !jobs[i].IsCheckpoint() {
+			packages[i] = &frost.Package{Signers: jobs[i].signers, Points: request.SigningPackage, PublicKeys: jobs[i].publicKeys, Messages: jobs[i].messages}
+		}
+	}
+	for i, prepared := range g.preparePackages(packages, errs, frost.PrepareShares) {
+		if errs[i] != nil {
+			jobs[i] = nil
+		} else {
+			jobs[i].prepared = prepared
+		}
+	}
+	return jobs, errs
+}
+
+// preparePackages skips the nil packages, and sets errs for the invalid ones. It checks them
+// together, and only after a failure one at a time, so that no job is refused for another's fault.
+func (g *Gate) preparePackages(
+	packages []*frost.Package, errs []error, prepare func(protocol.PartyID, ...frost.Package) ([][]frost.PreparedShare, error),
+) [][]frost.PreparedShare {
+	results := make([][]frost.PreparedShare, len(packages))
+	var present []frost.Package
+	var indexes []int
+	for i, p := range packages {
+		if p != nil {
+			present, indexes = append(present, *p), append(indexes, i)
+		}
+	}
+	if len(present) > 1 {
+		if together, err := prepare(g.self, present...); err == nil {
+			for k, i := range indexes {
+				results[i] = together[k]
+			}
+			return results
+		}
+	}
+	for _, i := range indexes {
+		var alone [][]frost.PreparedShare
+		if alone, errs[i] = prepare(g.self, *packages[i]); errs[i] == nil {
+			results[i] = alone[0]
+		}
+	}
+	return results
+}
+
+// decodeJob checks all of request but its signing package.
+func (g *Gate) decodeJob(request *wire.SignerJob) (*Job, error) {
 	job := &Job{kind: request.Kind, signers: protocol.PartySet(request.Signers)}
 	var threshold int
 	switch request.Kind {
@@ -83,10 +135,6 @@ func (g *Gate) PrepareJob(request *wire.SignerJob) (*Job, error) {
 	for i := range job.publicKeys {
 		job.publicKeys[i] = [publicKeySize]byte(request.PublicKeys[i*publicKeySize:])
 	}
-	var err error
-	if job.prepared, err = frost.PrepareShares(g.self, job.signers, request.SigningPackage, job.publicKeys, job.messages); err != nil {
-		return nil, err
-	}
 	return job, nil
 }
 
@@ -106,12 +154,11 @@ func checkOffsets(offsets []uint32, nonceCount int) error {
 // SignJob returns a share for each item that evidence names, or no share. All of
 // batch is erased when it returns.
 func (g *Gate) SignJob(job *Job, evidence *wire.JobEvidence, batch *nonce.Batch) ([]byte, error) {
-	return batch.UseNonces(func(nonces []*frost.Nonce) ([]byte, error) {
-		if job.kind == wire.Job_KIND_CHECKPOINT {
-			return g.signCheckpoint(job, evidence.Checkpoint, nonces)
-		}
-		return g.signPayouts(job, evidence, nonces)
-	})
+	if job.IsCheckpoint() {
+		shares, errs := g.SignCheckpoints(CheckpointJob{job, evidence.Checkpoint, batch})
+		return shares[0], errs[0]
+	}
+	return batch.UseNonces(func(nonces []*frost.Nonce) ([]byte, error) { return g.signPayouts(job, evidence, nonces) })
 }
 
 func (g *Gate) signPayouts(job *Job, evidence *wire.JobEvidence, nonces []*frost.Nonce) ([]byte, error) {
@@ -173,21 +220,41 @@ func authorizePayout(loggedEntry []byte, commitment *[32]byte, publicKey *[publi
 	return entry.KeyID, nil
 }
 
-func (g *Gate) signCheckpoint(job *Job, checkpoint *wire.Checkpoint, nonces []*frost.Nonce) ([]byte, error) {
-	if len(nonces) != 1 {
-		return nil, fmt.Errorf("got %d nonces for a checkpoint, expected 1", len(nonces))
-	}
-	head, err := g.log.verifyCheckpoint(checkpoint)
-	if err != nil {
-		return nil, err
-	}
+// CheckpointJob is a job for the log key, with its evidence and its nonce.
+type CheckpointJob struct {
+	Job        *Job
+	Checkpoint *wire.Checkpoint
+	Nonces     *nonce.Batch
+}
+
+// SignCheckpoints is SignJob for each of jobs. They share only the arithmetic on their public values.
+func (g *Gate) SignCheckpoints(jobs ...CheckpointJob) (shares [][]byte, errs []error) {
+	shares, errs = make([][]byte, len(jobs)), make([]error, len(jobs))
 	publicKey, secret := g.shares.FindLogSecret()
-	if secret == nil {
-		return nil, fmt.Errorf("%w of the log key", ErrNoShare)
+	packages := make([]*frost.Package, len(jobs))
+	for i, signed := range jobs {
+		head, err := g.log.verifyCheckpoint(signed.Checkpoint)
+		switch {
+		case err != nil:
+			errs[i] = err
+		case secret == nil:
+			errs[i] = fmt.Errorf("%w of the log key", ErrNoShare)
+		default:
+			packages[i] = &frost.Package{
+				Signers: signed.Job.signers, Points: signed.Job.commitmentSums, PublicKeys: [][publicKeySize]byte{publicKey}, Messages: [][]byte{head.Body()},
+			}
+		}
 	}
-	prepared, err := frost.PrepareShareFromSums(g.self, job.signers, job.commitmentSums, &publicKey, head.Body())
-	if err != nil {
-		return nil, err
+	for i, prepared := range g.preparePackages(packages, errs, frost.PrepareSharesFromSums) {
+		shares[i], errs[i] = jobs[i].Nonces.UseNonces(func(nonces []*frost.Nonce) ([]byte, error) {
+			if len(nonces) != 1 {
+				return nil, fmt.Errorf("got %d nonces for a checkpoint, expected 1", len(nonces))
+			}
+			if errs[i] != nil {
+				return nil, errs[i]
+			}
+			return prepared[0].AppendShare(nil, secret, nonces[0])
+		})
 	}
-	return prepared.AppendShare(nil, secret, nonces[0])
+	return shares, errs
 }

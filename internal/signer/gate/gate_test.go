@@ -112,7 +112,8 @@ func (a *attempt) runSession(t *testing.T, keyShares frosttest.Shares) ([]byte, 
 	if a.editJob != nil {
 		a.editJob(request)
 	}
-	job, err := a.gate.PrepareJob(request)
+	jobs, errs := a.gate.PrepareJobs(request)
+	job, err := jobs[0], errs[0]
 	if err != nil {
 		return nil, err
 	}

@@ -33,13 +33,13 @@ func ComputeShares(self protocol.PartyID, signers protocol.PartySet, signingPack
 	for i, item := range items {
 		publicKeys[i], messages[i] = item.Share.PublicKey, item.Message
 	}
-	prepared, err := frost.PrepareShares(self, signers, signingPackage, publicKeys, messages)
+	prepared, err := frost.PrepareShares(self, frost.Package{Signers: signers, Points: signingPackage, PublicKeys: publicKeys, Messages: messages})
 	if err != nil {
 		return nil, err
 	}
 	inputs := make([]frost.ShareInput, len(items))
 	for i := range inputs {
-		inputs[i] = frost.ShareInput{Prepared: &prepared[i], Secret: &items[i].Share.Secret, Nonce: &nonces[i]}
+		inputs[i] = frost.ShareInput{Prepared: &prepared[0][i], Secret: &items[i].Share.Secret, Nonce: &nonces[i]}
 	}
 	return frost.AppendShares(nil, inputs)
 }
