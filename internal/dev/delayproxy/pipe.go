@@ -40,6 +40,8 @@ type pipe struct {
 	chunks              chan chunk
 	queuedBytes         atomic.Int64
 	written             chan struct{} // signals that queuedBytes decreased
+	// reservedBytes is the part of queuedBytes that has passed the bottlenecks.
+	reservedBytes int
 }
 
 func newPipe(proxy *Proxy, direction Direction, source, destination *net.TCPConn) *pipe {
@@ -71,30 +73,40 @@ func (p *pipe) getWindow() int64 {
 	return int64((p.proxy.getDelay() + queueDuration).Seconds() * bytesPerSecond)
 }
 
+// writeBytes waits for a turn at the bottlenecks whenever the last turn's bytes are used up.
 func (p *pipe) writeBytes(ctx context.Context, data []byte) error {
 	for len(data) > 0 {
-		size, now := len(data), time.Now()
-		var delay time.Duration
-		for _, bottleneck := range p.bottlenecks {
-			if limiter := bottleneck.limiter.Load(); limiter != nil {
-				size = min(size, quantumSize)
-				if queueDelay := limiter.ReserveN(now, size).DelayFrom(now); queueDelay > 0 {
-					bottleneck.throttledBytes.Add(int64(size))
-					delay = max(delay, queueDelay)
-				}
+		if p.reservedBytes == 0 {
+			if err := wait.SleepFor(ctx, p.reserveTurn(len(data))); err != nil {
+				return err
 			}
 		}
-		if err := wait.SleepFor(ctx, delay); err != nil {
-			return err
-		}
+		size := min(len(data), p.reservedBytes)
 		if _, err := p.destination.Write(data[:size]); err != nil {
 			return err
 		}
-		data = data[size:]
+		data, p.reservedBytes = data[size:], p.reservedBytes-size
 		p.queuedBytes.Add(-int64(size))
 		wait.SendSignal(p.written)
 	}
 	return nil
+}
+
+// reserveTurn sets reservedBytes and returns the wait for them. A turn covers the chunks behind the one with
+// chunkSize bytes left. With one chunk in a turn, a stream of small messages would get almost none of a full link.
+func (p *pipe) reserveTurn(chunkSize int) (delay time.Duration) {
+	p.reservedBytes = chunkSize
+	now, turnSize := time.Now(), min(int(p.queuedBytes.Load()), quantumSize)
+	for _, bottleneck := range p.bottlenecks {
+		if limiter := bottleneck.limiter.Load(); limiter != nil {
+			p.reservedBytes = turnSize
+			if queueDelay := limiter.ReserveN(now, p.reservedBytes).DelayFrom(now); queueDelay > 0 {
+				bottleneck.throttledBytes.Add(int64(p.reservedBytes))
+				delay = max(delay, queueDelay)
+			}
+		}
+	}
+	return delay
 }
 
 func (p *pipe) readChunks(ctx context.Context) {

@@ -161,3 +161,16 @@ func BenchmarkThroughputAt80ms(b *testing.B) {
 		b.Fatal(err)
 	}
 }
+
+func TestTurnAtABottleneckCoversSeveralChunks(t *testing.T) {
+	const chunkSize = 100
+	var bottleneck Bottleneck
+	bottleneck.SetBandwidth(1)
+	for queuedBytes, expected := range map[int]int{chunkSize: chunkSize, 10 * chunkSize: 10 * chunkSize, 2 * quantumSize: quantumSize} {
+		p := &pipe{bottlenecks: []*Bottleneck{&bottleneck}}
+		p.queuedBytes.Store(int64(queuedBytes))
+		if p.reserveTurn(chunkSize); p.reservedBytes != expected {
+			t.Errorf("a turn covers %d of %d queued bytes, expected %d", p.reservedBytes, queuedBytes, expected)
+		}
+	}
+}
