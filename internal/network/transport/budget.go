@@ -29,8 +29,10 @@ type SocketBudget struct {
 	// connectionCount includes a connection that AddConnection has failed for, until it ends.
 	connectionCount atomic.Int64
 
-	mutex     sync.Mutex // guards usedCount
+	mutex     sync.Mutex // guards the fields below
 	usedCount int
+	// stripedCount is the number of open connections for which grantStripes has succeeded.
+	stripedCount int
 }
 
 // NewSocketBudget calls getLimit for each socket, since a running process's descriptor limit can change.
@@ -63,9 +65,28 @@ func (b *SocketBudget) ReplaceConnection(evicted, conn *Conn) bool {
 	return true
 }
 
-// allowStriping reports whether a connection may open its stripes now.
-func (b *SocketBudget) allowStriping(isBusy bool) bool {
-	return (isBusy || b.connectionCount.Load() <= maxEagerConnections) && b.striping.Allow()
+// grantStripes returns the number of stripes that a connection may have until ctx ends, or 0 if it may open none now.
+//
+// Each stripe keeps a packet in flight however full the link is, so hundreds of them overflow its queue, and
+// the replicas' own lanes then lose their packets too. maxStripeCount stripes can fill a link, so the
+// n-th striped connection gets 1/n of them. That adds at most 216 sockets to the connections' first ones.
+func (b *SocketBudget) grantStripes(ctx context.Context, isBusy bool) int {
+	if !isBusy && b.connectionCount.Load() > maxEagerConnections {
+		return 0
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	stripeCount := maxStripeCount / (b.stripedCount + 1)
+	if stripeCount <= 1 || !b.striping.Allow() {
+		return 0
+	}
+	b.stripedCount++
+	context.AfterFunc(ctx, func() {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		b.stripedCount--
+	})
+	return stripeCount
 }
 
 // reserveSocket reserves one more socket, until ctx ends, for a connection that has socketCount.

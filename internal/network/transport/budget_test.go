@@ -3,12 +3,15 @@
 package transport
 
 import (
+	"context"
 	"crypto/ed25519"
 	"log/slog"
 	"net"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/purlane/custody/test/assert"
 )
@@ -26,6 +29,9 @@ func TestStripesLeaveSocketsForNewConnections(t *testing.T) {
 	endpoint := startDistantServer(t, testRoundTrip, func(conn *Conn) {
 		if budget.AddConnection(conn) {
 			// The idle timeout of Receive must not end the test's connections, which send no keepalive.
+			conn.mutex.Lock()
+			conn.grantedStripeCount = maxStripeCount
+			conn.mutex.Unlock()
 			conn.reader.isStriped.Store(true)
 			conn.sendMarker(stripingMarker)
 			<-conn.ctx.Done()
@@ -134,11 +140,57 @@ func TestAmongManyConnectionsOnlyTheBusyOnesGetStripes(t *testing.T) {
 func TestBusyConnectionsOpenTheirStripesInTurn(t *testing.T) {
 	budget, allowedCount, startTime := NewSocketBudget(func() int { return 1000 }), 0, time.Now()
 	for range 400 {
-		if budget.allowStriping(true) {
+		if budget.grantStripes(t.Context(), true) > 0 {
 			allowedCount++
 		}
 	}
 	if limit := int(stripingRate * (1 + time.Since(startTime).Seconds())); allowedCount < stripingRate || allowedCount > limit {
 		t.Errorf("%d connections may open their stripes, expected %d to %d", allowedCount, stripingRate, limit)
+	}
+}
+
+func TestStripesOfAllConnectionsAreBounded(t *testing.T) {
+	const maxAddedCount = 216
+	budget, addedCount := NewSocketBudget(func() int { return 1 << 16 }), 0
+	budget.striping.SetLimit(rate.Inf)
+	ctx, closeAll := context.WithCancel(t.Context())
+	for range 1000 {
+		addedCount += max(budget.grantStripes(ctx, true)-1, 0)
+	}
+	if addedCount != maxAddedCount {
+		t.Errorf("the connections may add %d sockets, expected %d", addedCount, maxAddedCount)
+	}
+	closeAll()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
+		ctx, closeNext := context.WithCancel(t.Context())
+		stripeCount := budget.grantStripes(ctx, true)
+		closeNext()
+		if stripeCount == maxStripeCount {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("a sole connection gets %d stripes, expected %d", stripeCount, maxStripeCount)
+		}
+	}
+}
+
+func TestListenerRefusesStripesBeyondTheGrant(t *testing.T) {
+	const expectedCount = 4
+	budget := NewSocketBudget(func() int { return 1 << 16 })
+	budget.stripedCount = maxStripeCount/expectedCount - 1
+	granted := make(chan struct{})
+	endpoint := startDistantServer(t, fullStripingRoundTrip, func(conn *Conn) {
+		budget.AddConnection(conn)
+		conn.allowStripes()
+		close(granted)
+		<-conn.ctx.Done()
+	})
+	_, token := dialFirstStripe(t, endpoint, LaneClient)
+	<-granted
+	for socketCount := 1; socketCount <= expectedCount; socketCount++ {
+		isRefused := assert.RequireValue(joinAs(t, "client", endpoint, token)).sequence == refusalSequence
+		if isRefused != (socketCount == expectedCount) {
+			t.Fatalf("beside %d sockets isRefused is %t, expected a limit of %d", socketCount, isRefused, expectedCount)
+		}
 	}
 }

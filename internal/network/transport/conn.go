@@ -103,8 +103,9 @@ type Conn struct {
 	mutex   sync.Mutex // guards the fields below
 	limits  Limits
 	stripes []*stripe // append-only
-	// socketBudget, unless nil, is charged for stripes.
-	socketBudget *SocketBudget
+	// socketBudget, unless nil, is charged for stripes, and allows grantedStripeCount of them.
+	socketBudget       *SocketBudget
+	grantedStripeCount int
 	// The frames in urgentQueue are sent before those in queue. queuedBytes counts both.
 	queue, urgentQueue []frameBuffer
 	queuedBytes        int

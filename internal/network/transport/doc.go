@@ -56,6 +56,7 @@
 //
 // Each stripe costs a handshake, so each lane has its own maxStripeCount. Only the listener sees
 // all clients, so it paces their markers, and among many clients sends one only to a busy one. The
+// more clients have stripes, the fewer it grants to the next (see SocketBudget.grantStripes). The
 // failure of a confirmed stripe ends the connection. The round trip is the kernel's measurement, so
 // a connection keeps to one stripe on systems other than Linux, and behind a nearby proxy that
 // terminates TCP.

@@ -114,9 +114,13 @@ func (c *Conn) allowStripes() {
 		return
 	}
 	c.mutex.Lock()
-	isSingleSocket, budget := c.limits.IsSingleSocket, c.socketBudget
+	isAllowed := !c.limits.IsSingleSocket
+	if isAllowed && c.socketBudget != nil {
+		c.grantedStripeCount = c.socketBudget.grantStripes(c.ctx, c.intervalBytes.Load() >= busyIntervalBytes)
+		isAllowed = c.grantedStripeCount > 0
+	}
 	c.mutex.Unlock()
-	if !isSingleSocket && (budget == nil || budget.allowStriping(c.intervalBytes.Load() >= busyIntervalBytes)) {
+	if isAllowed {
 		c.reader.isStriped.Store(true)
 		c.sendMarker(stripingMarker)
 	}
@@ -134,7 +138,7 @@ func (c *Conn) addStripe(s *stripe) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	isAdmitted := c.reader.isStriped.Load() && !c.limits.IsSingleSocket && len(c.stripes) < lanes[c.lane].maxStripeCount
-	if isAdmitted && c.socketBudget != nil && !c.socketBudget.reserveSocket(c.ctx, len(c.stripes)) {
+	if isAdmitted && c.socketBudget != nil && (len(c.stripes) >= c.grantedStripeCount || !c.socketBudget.reserveSocket(c.ctx, len(c.stripes))) {
 		isAdmitted = false
 		s.writeRefusal(refusalSequence)
 	}
