@@ -160,13 +160,14 @@ func (h *Host) dispatchOutputs(ctx context.Context, now time.Time) time.Time {
 
 func (h *Host) publishStatus(now time.Time) {
 	previous, current := h.GetStatus(), h.loop.core.GetStatus()
+	h.loop.load.recordLogSize(h.config.Store.GetSize(), h.config.Store.GetTimestampMS())
+	load := h.loop.load.classifyLoad(now, &current)
+	h.config.Transfer.SetLoad(load)
 	h.loop.pool.SetNetwork(mempool.Network{
 		RoundTrip: current.VoteRoundTrip, Reachable: current.Reachable &^ current.SkippedLeaders,
 		IsBehind: !current.CaughtUp, IsNeeded: !h.config.IsQuorumAhead(), IsLeader: current.Leader == h.config.Replica.Party,
-		Joiners: h.config.GetJoiners(),
+		Joiners: h.config.GetJoiners(), IsCongested: load.IsCongested,
 	})
-	h.loop.load.recordLogSize(h.config.Store.GetSize(), h.config.Store.GetTimestampMS())
-	h.config.Transfer.SetLoad(h.loop.load.classifyLoad(now, &current))
 	if current == *previous {
 		return
 	}

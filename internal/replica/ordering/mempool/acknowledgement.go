@@ -17,6 +17,7 @@ func (e *entry) addHolder(holder protocol.PartyID, isProvisional bool, now insta
 	if isProvisional {
 		e.provisional = e.provisional.With(holder)
 	}
+	e.recordHolderCount(now)
 	if e.getFinalHolders().Count() >= protocol.Quorum {
 		e.quorumAt = min(e.quorumAt, now)
 	}

@@ -78,6 +78,8 @@ type Network struct {
 	IsNeeded bool
 	// IsLeader makes this party fetch without waiting for a direct copy.
 	IsLeader bool
+	// IsCongested is true while the round trip shows a queue.
+	IsCongested bool
 	// Joiners are the peers whose last heartbeat said that they lack a prefix of the log.
 	Joiners protocol.PartySet
 }
@@ -109,6 +111,8 @@ type entry struct {
 	// quorumAt is the time of the fifth final acknowledgement, readyAt the time from which
 	// the envelope is held too, and pacedAt when the pacer got it. Each is never until then.
 	quorumAt, readyAt, pacedAt instant
+	// thirdHolderAt and fifthHolderAt count provisional acknowledgements too. They and copyDeadline are never until known.
+	thirdHolderAt, fifthHolderAt, copyDeadline instant
 	// inquiry is nil unless the peers are being asked for the envelope's matches.
 	inquiry    *inquiry
 	resolution Resolution
@@ -179,6 +183,7 @@ type Core struct {
 	inquiryRetryAt instant
 	provenAnswers  []matches.Answer
 	pacer          pacer
+	copyWaits      copyWaits
 
 	// These pace HasWork, IsQuorumFetching, fetchFinalized, fetchProposed, fetchProven, prunePending, repeatMatchQueries and releaseExpired.
 	workScan, quorumScan, finalizedScan, proposedScan, provenScan, pruningScan, inquiryScan, expiryScan scanBudget
@@ -201,6 +206,7 @@ func New(config Config, now time.Time) *Core {
 		workScan: newScanBudget(), quorumScan: newScanBudget(), finalizedScan: newScanBudget(),
 		proposedScan: newScanBudget(), provenScan: newScanBudget(), pruningScan: newScanBudget(), inquiryScan: newScanBudget(),
 		expiryScan:  newScanBudget(),
+		copyWaits:   copyWaits{dueAt: never, scan: newScanBudget()},
 		entries:     make(map[protocol.Digest]*entry),
 		quotas:      quotas{accounts: make(map[accountKey]*account), effects: make(map[effect]bool)},
 		activations: activations{getVersion: config.GetActivatedVersion, versions: make(map[protocol.Digest]uint8)},
@@ -254,6 +260,7 @@ func (c *Core) TakeOutput() Output {
 		c.deadline = c.workScan.resumeAt
 	}
 	c.advancePacer()
+	c.endCopyWaits()
 	c.deliverBlocks()
 	c.flushAcknowledgements()
 	if len(c.spooling.unspooled) > 0 {
@@ -288,7 +295,10 @@ func (c *Core) hasReached(at instant) bool {
 func (c *Core) getEntry(digest protocol.Digest, size int) *entry {
 	target := c.entries[digest]
 	if target == nil {
-		target = &entry{digest: digest, createdAt: c.now, size: size, quorumAt: never, readyAt: never, pacedAt: never}
+		target = &entry{
+			digest: digest, createdAt: c.now, size: size, quorumAt: never, readyAt: never, pacedAt: never,
+			thirdHolderAt: never, fifthHolderAt: never, copyDeadline: never,
+		}
 		c.entries[digest] = target
 	}
 	return target

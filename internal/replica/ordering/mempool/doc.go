@@ -5,8 +5,8 @@
 // A replica accepts an envelope that its state admits, or that three parties have acknowledged,
 // since one of those is honest. It resolves the envelope's request IDs, writes it to the spool, and
 // acknowledges it to all. Five acknowledgements make it ready. docs/design/consensus.md shows why
-// this keeps every final block available. resolution.go and provisional.go say what else the
-// acknowledgement of a joiner, and that of an envelope with old entries, wait for.
+// this keeps every final block available. resolution.go, provisional.go and congestion.go say what
+// else an acknowledgement waits for at a joiner, with old entries, and on a full link.
 //
 // The delays below are multiples of the grace period, which is the measured round trip plus
 // health.SchedulingMargin.

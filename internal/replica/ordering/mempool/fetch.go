@@ -75,6 +75,9 @@ type lateCopy struct{ knownAt, arrivedAt instant }
 func (c *Core) recordDirectCopy(envelope *protocol.Envelope, target *entry) {
 	if target != nil {
 		c.lateCopy = lateCopy{target.createdAt, c.now}
+		if len(envelope.Frame) >= minLargeFrameSize {
+			c.copyWaits.lateness.addSample(c.now, c.now-target.createdAt)
+		}
 		c.resends.recordCopy(c.lateCopy, c.getGracePeriod())
 	} else if _, isApplied := c.chain.applied[envelope.Digest]; isApplied {
 		c.lateCopy = lateCopy{0, c.now}
@@ -247,7 +250,8 @@ func (c *Core) lacksRoom(target *entry) bool {
 
 // getFetchTime returns the time until which a direct copy is still expected.
 func (c *Core) getFetchTime(target *entry) instant {
-	if c.network.IsBehind || c.network.IsLeader && target.hasHonestHolder() {
+	congestedDelay := c.getCongestedFetchDelay(target)
+	if c.network.IsBehind || c.network.IsLeader && target.hasHonestHolder() && congestedDelay == 0 {
 		return 0
 	}
 	grace, transferTime := c.getGracePeriod(), getTransferTime(target.size)
@@ -263,6 +267,7 @@ func (c *Core) getFetchTime(target *entry) instant {
 		// A vote waits for it, so no submitter may postpone it any further.
 		return target.createdAt + min(delay, grace)
 	}
+	delay = max(delay, congestedDelay)
 	if holders := target.acknowledged.ListMembers(); len(holders) > 0 && !target.hasHonestHolder() {
 		// Two parties at a time fetch from a sole holder. The first two make three
 		// holders, over which the other four then spread their queries.

@@ -102,7 +102,7 @@ func (c *Core) listProposable(ancestors []*protocol.Block, timestampMS uint64) (
 		case !target.isResolved || target.resolution.OldChunkCount > 0 || target.resolution.MayBeScattered || slices.Contains(overdue, target.account):
 		case c.now > target.acceptedAt+overdueGracePeriods*c.getGracePeriod():
 			overdue = append(overdue, target.account)
-		case target.source == Direct && target.envelope.Kind.HasSubmitter() && c.now >= target.account.penalizedUntil &&
+		case target.source == Direct && target.envelope.Kind.HasSubmitter() && c.now >= target.account.penalizedUntil && !c.needsAllCopies(target) &&
 			c.isValidOnAllClocks(target.envelope) && target.envelope.IsValidAt(timestampMS):
 			direct = append(direct, newCandidate(target))
 		}
@@ -250,6 +250,9 @@ func (c *Core) addProposal(ancestors []*protocol.Block, block *protocol.Block, l
 			target.proposer = leader
 		} else if !target.isSpooled && len(c.spooling.unspooled) > 0 {
 			c.spooling.isUrgent = true
+		}
+		if c.isProvisional(target) {
+			c.updateProvisional(target)
 		}
 		if target.fetch.refused.cost > 0 {
 			target.fetch.retryAt = 0

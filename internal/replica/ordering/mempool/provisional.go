@@ -50,7 +50,11 @@ func (c *Core) getAwaitedParties(resolution Resolution) protocol.PartySet {
 
 // mayEndWait reports whether this party's acknowledgement can be final without the pacer.
 func (c *Core) mayEndWait(target *entry) bool {
-	return c.getAwaitedParties(target.resolution)&^target.acknowledged.With(c.self) == 0 || target.getFinalHolders().Count() >= protocol.WeakQuorum
+	awaited := c.getAwaitedParties(target.resolution)
+	if awaited == 0 && c.needsAllCopies(target) {
+		awaited = c.connected & c.network.Reachable
+	}
+	return awaited&^target.acknowledged.With(c.self) == 0 || target.getFinalHolders().Count() >= protocol.WeakQuorum
 }
 
 // getChunkFetchTime returns the time that the pacer gives the awaited parties for the chunks of target.
@@ -80,7 +84,12 @@ func (c *Core) updateProvisional(target *entry) {
 	case !c.isProvisional(target):
 	case c.mayEndWait(target):
 		c.sendAcknowledgement(target, false)
-	case target.acknowledged.Count() >= protocol.Quorum && target.pacedAt == never:
+	case target.acknowledged.Count() < protocol.Quorum:
+	case c.getAwaitedParties(target.resolution) == 0:
+		if target.copyDeadline == never {
+			c.startCopyWait(target)
+		}
+	case target.pacedAt == never:
 		if len(target.account.waiting) == 0 {
 			c.pacer.turns = append(c.pacer.turns, target.account)
 		}
