@@ -25,6 +25,8 @@ type connection struct {
 	hasRetiredKey          bool
 	runningSubmissions     sync.WaitGroup
 	runningSubmissionCount atomic.Int32
+	// lastYielded is submission.yielded of the latest submission. It belongs to the receiving goroutine.
+	lastYielded chan struct{}
 
 	mutex       sync.Mutex // guards submissions
 	submissions map[uint64]*submission

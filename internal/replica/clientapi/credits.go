@@ -41,17 +41,25 @@ func (c *connection) openTicket(envelope *protocol.Envelope, responseByteCount u
 // yieldToOthers waits while running exceeds its client's grant and others lack capacity. It ends the wait once a
 // peer has taken the envelope, which this party would otherwise fetch. It fails if ctx ends meanwhile.
 func (c *connection) yieldToOthers(ctx context.Context, running *submission, decided <-chan *decision) error {
+	defer close(running.yielded)
 	mustYield := func() bool { return running.ticket != nil && len(decided) == 0 && running.ticket.MustYield(time.Now()) }
 	if !mustYield() {
 		return nil
 	}
 	acknowledged, stopWatching := c.server.config.WatchEnvelope(running.envelope.Digest)
 	defer stopWatching()
-	for mustYield() {
+	// Only the oldest waiting submission of a connection polls. Hundreds would keep consensus from a processor.
+	for previousYielded := running.previousYielded; mustYield(); {
+		var poll <-chan time.Time
+		if previousYielded == nil {
+			poll = time.After(yieldInterval)
+		}
 		select {
 		case <-acknowledged:
 			return nil
-		case <-time.After(yieldInterval):
+		case <-previousYielded:
+			previousYielded = nil
+		case <-poll:
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}

@@ -42,6 +42,8 @@ type submission struct {
 	// signing and ticket are nil unless the envelope is an unrevoked submitter's.
 	signing *relay.Submission
 	ticket  *credit.Ticket
+	// yielded is closed when yieldToOthers returns. previousYielded is that of the connection's previous submission, or nil.
+	yielded, previousYielded chan struct{}
 	// isOld is set once the client has been told that the envelope waits for old entries.
 	isOld atomic.Bool
 }
@@ -102,7 +104,8 @@ func (c *connection) openSubmission(submit *wire.Submit) error {
 	}
 
 	ctx, cancel := context.WithCancelCause(c.conn.Context())
-	opened := &submission{id: submit.SubmissionId, envelope: envelope, cancel: cancel}
+	opened := &submission{id: submit.SubmissionId, envelope: envelope, cancel: cancel, yielded: make(chan struct{}), previousYielded: c.lastYielded}
+	c.lastYielded = opened.yielded
 	if c.submitterID != "" && envelope.Kind.HasSubmitter() {
 		opened.ticket = c.openTicket(envelope, submit.ResponseByteCount)
 		opened.signing = relay.NewSubmission(ctx, envelope, opened.ticket)
