@@ -131,6 +131,9 @@ func (s *submission) isOrdered() bool {
 	}
 }
 
+// isAbandoned reports whether the submission has ended unordered. A party that lags still needs its copy of an ordered envelope.
+func (s *submission) isAbandoned() bool { return s.ctx.Err() != nil && !s.isOrdered() }
+
 // broadcastEnvelope sends the envelope on conns, until it is ordered.
 func (s *submission) broadcastEnvelope(now time.Time, conns [protocol.PartyCount]*transport.Conn) {
 	s.mutex.Lock()
@@ -154,7 +157,7 @@ func (s *submission) sendEnvelope(conns [protocol.PartyCount]*transport.Conn) {
 			s.conns[i] = conn
 			// Behind the jobs on a full link, it would reach each party at another time. They
 			// would then fetch it from one another, and suspect the leader.
-			conn.SendUrgentFrame(s.frame)
+			conn.SendUrgentFrame(s.frame, s.isAbandoned)
 			s.epoch.connections.traffic[i].unreadBytes.Add(int64(len(s.frame)))
 			s.engine.metrics.sentBytes.Add(float64(len(s.frame)))
 		}

@@ -19,6 +19,8 @@ var framePools [21][4]sync.Pool
 type frameBuffer struct {
 	data     []byte
 	borrowed *[]byte
+	// isObsolete is nil, or the argument of SendUrgentFrame.
+	isObsolete func() bool
 }
 
 // locatePool returns the pool of the smallest buffers that hold size bytes, and their capacity.
@@ -38,7 +40,7 @@ func borrowBuffer(size int) frameBuffer {
 	if borrowed == nil {
 		borrowed = new(make([]byte, capacity))
 	}
-	return frameBuffer{(*borrowed)[:size], borrowed}
+	return frameBuffer{data: (*borrowed)[:size], borrowed: borrowed}
 }
 
 func allocateBuffer(size int) frameBuffer { return frameBuffer{data: make([]byte, size)} }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"math"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -212,9 +213,10 @@ func (c *Conn) Send(message proto.Message) {
 // receiving goroutine observes.
 func (c *Conn) SendFrame(frame []byte) { c.enqueueFrame(&c.queue, frameBuffer{data: frame}, 0) }
 
-// SendUrgentFrame is SendFrame, but frame may overtake earlier frames that are not urgent.
-func (c *Conn) SendUrgentFrame(frame []byte) {
-	c.enqueueFrame(&c.urgentQueue, frameBuffer{data: frame}, 0)
+// SendUrgentFrame is SendFrame, but frame may overtake earlier frames that are not urgent. The frame is dropped if
+// isObsolete returns true when the writer reaches it. isObsolete may be nil, and must neither block nor use c.
+func (c *Conn) SendUrgentFrame(frame []byte, isObsolete func() bool) {
+	c.enqueueFrame(&c.urgentQueue, frameBuffer{data: frame, isObsolete: isObsolete}, 0)
 }
 
 func (c *Conn) enqueueFrame(queue *[]frameBuffer, frame frameBuffer, maxDelay time.Duration) {
@@ -259,6 +261,7 @@ func (c *Conn) appendFrame(queue *[]frameBuffer, frame frameBuffer, maxDelay tim
 func (c *Conn) takeFrames(frames []frameBuffer) (taken []frameBuffer, cost int, marker uint32) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.dropObsoleteFrames()
 	for _, frame := range c.urgentQueue {
 		cost += getQueueCost(frame.data)
 	}
@@ -271,6 +274,18 @@ func (c *Conn) takeFrames(frames []frameBuffer) (taken []frameBuffer, cost int, 
 	c.urgentBytes = 0
 	c.stopFlushTimer()
 	return taken, cost, marker
+}
+
+// dropObsoleteFrames requires the mutex.
+func (c *Conn) dropObsoleteFrames() {
+	c.urgentQueue = slices.DeleteFunc(c.urgentQueue, func(frame frameBuffer) bool {
+		isObsolete := frame.isObsolete != nil && frame.isObsolete()
+		if isObsolete {
+			c.queuedBytes -= getQueueCost(frame.data)
+			wait.SendSignal(c.dequeued)
+		}
+		return isObsolete
+	})
 }
 
 // removeFrames removes the first count frames. An emptied queue keeps its backing array.

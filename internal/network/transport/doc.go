@@ -30,7 +30,8 @@
 //
 // A connection delivers frames in order, or ends. Only an urgent frame, which the SDK uses for
 // envelopes, overtakes queued frames. Jobs and pings must still advance while envelopes saturate
-// the link, so the other frames get at least 1/urgentShareDivisor of the urgent bytes.
+// the link, so the other frames get at least 1/urgentShareDivisor of the urgent bytes. An envelope
+// that nobody waits for any longer is dropped from the queue.
 //
 // A deferred frame waits for a stated time, unless another frame is sent first. A packet costs far
 // more CPU time than a small frame, so the frames of one envelope share as few as they can.

@@ -36,8 +36,8 @@ func TestUrgentFramesOvertakeABacklog(t *testing.T) {
 		c.SendFrame(bytes.Repeat([]byte{label}, dequeueBytes))
 	}
 	frames, _, _ := c.takeFrames(nil)
-	c.SendUrgentFrame([]byte{3})
-	c.SendUrgentFrame([]byte{4})
+	c.SendUrgentFrame([]byte{3}, nil)
+	c.SendUrgentFrame([]byte{4}, nil)
 	for range 2 {
 		frames, _, _ = c.takeFrames(frames)
 	}
@@ -58,7 +58,7 @@ func TestStreamOfUrgentFramesLeavesTheOthersAShare(t *testing.T) {
 		c.SendFrame(make([]byte, dequeueBytes))
 	}
 	for range 2 {
-		c.SendUrgentFrame(make([]byte, urgentSize))
+		c.SendUrgentFrame(make([]byte, urgentSize), nil)
 		if frames, _, _ := c.takeFrames(nil); len(frames) != 1+otherCount/2 || len(frames[0].data) != urgentSize {
 			t.Fatalf("took %d frames, expected the urgent one and then %d others", len(frames), otherCount/2)
 		}
@@ -71,7 +71,7 @@ func TestBacklogOfUrgentFramesOvertakesOnlyUpToALimit(t *testing.T) {
 	for range 2 {
 		c.SendFrame([]byte{0})
 		for label := range byte(4) {
-			c.SendUrgentFrame(bytes.Repeat([]byte{1 + label}, 1<<20))
+			c.SendUrgentFrame(bytes.Repeat([]byte{1 + label}, 1<<20), nil)
 		}
 		c.SendFrame([]byte{5})
 		frames, _, _ := c.takeFrames(nil)
@@ -82,5 +82,18 @@ func TestBacklogOfUrgentFramesOvertakesOnlyUpToALimit(t *testing.T) {
 		if expected := []byte{1, 2, 0, 3, 4, 5}; !slices.Equal(labels, expected) {
 			t.Fatalf("got the frames %v, expected %v", labels, expected)
 		}
+	}
+}
+
+func TestObsoleteFrameIsDroppedFromTheQueue(t *testing.T) {
+	c := &Conn{lane: LaneClient, ctx: t.Context()}
+	c.SetLimits(Limits{})
+	hasEnded := false
+	c.SendUrgentFrame([]byte{1}, func() bool { return hasEnded })
+	c.SendUrgentFrame([]byte{2}, func() bool { return false })
+	hasEnded = true
+	frames, cost, _ := c.takeFrames(nil)
+	if len(frames) != 1 || frames[0].data[0] != 2 || c.GetQueuedBytes() != cost {
+		t.Fatalf("took %d frames with cost %d of %d queued bytes, expected only the second frame and no other bytes", len(frames), cost, c.GetQueuedBytes())
 	}
 }
