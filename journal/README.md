@@ -89,6 +89,8 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Sending a gateway call in rounds](gateway-rounds.md)
 - [Retries and timeouts of the Python and TypeScript clients](client-retries.md)
 - [Large calls and full mempools](large-calls-and-full-mempools.md)
+- [Keeping the log going on full links](full-links.md)
+- [The cost of a small envelope in the transport and the mempool](small-envelope-cost.md)
 
 ## Storage and the public log
 

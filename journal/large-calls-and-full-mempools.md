@@ -64,4 +64,4 @@ These runs used forty gateways of the previous release. They vary widely, so the
 We kept the last. Delaying the busy answer needs a queue for each connection, and a client does not learn that the party lacks the envelope of its jobs.
 
 Large messages from such gateways still fill the links, and the log then stands for about 9 s at a time, as it did before. Pausing the reads of such a connection gave 14 s. We believe that the sockets' buffers took the whole load.
-A replica cannot keep unrequested bytes off its link, so the remedy there is to upgrade the gateways. [The open bug](bugs/ignored-grants-stall-the-log.md) has a later trace.
+A later trace found [other causes, and their fixes](full-links.md).

@@ -1,6 +1,6 @@
-# Clients that ignore their grants stall the log
+# Clients that ignored their grants stalled the log
 
-Status: open. Rank 1.
+Status: fixed. Rank 1.
 
 **Found by** the model that fixed [the halt under large batches](limits-full-mempools-halt-the-log.md), and by a model that tested that fix.
 
@@ -15,16 +15,25 @@ Status: open. Rank 1.
 | 24 clients, batches of 200 such messages | 40 Mbit/s | 2.6 s | 4.1 s |
 | 16 clients, batches of 100 such messages | 10 Mbit/s | all 9 s of the measurement, three times | the same, twice |
 
-**Cause.** With ordinary payouts, the replicas lack CPU time. In the traced run all five cores were busy, the mempools held under 100 MB, and the replicas fetched about 5 MB in 30 s.
-The log grew by about 10,000 entries a second throughout. But the blocks went from 12 a second to one in 2 s after about 20 s, and five terms ended.
-Both traced runs also shared their cores with a simulation at the lowest priority. The second row suggests that parties with their own cores do not have this stall. We have not measured separate machines.
-The credit window also rose from 4,000 to 88,000 in both rows, so many of those clients cannot have counted as beyond their grants. We did not find out why it rose.
+**Cause.** There were three causes in the product, and one in the link emulator. [The design](../full-links.md) has the traces.
 
-With large messages, the links are full. The link emulator shares a link equally among its connections, so we infer that proposals, votes and fetched envelopes wait behind the clients' bytes.
-Current clients do the same to a link below the recommended 100 Mbit/s. From reading, the least window and the slow start allow 3.5 MB and 180 Mbit/s of large messages, whatever the link.
+1. Each client opened up to 32 TCP connections to each party. Hundreds of them made a full link drop about two fifths of all packets, and the round trip of the votes rose to 2 s.
+2. An envelope was ordered once five parties held it. On full links the other two got it seconds later. They were different ones for each envelope, so no five parties could apply the same block.
+3. Each envelope that waited for its client's grant polled the credit window every 25 ms. A starved replica then had 140 such goroutines in its run queue.
+4. The emulator gave a connection one read for each turn. A stream of small votes so got a few messages a second, which explains the table's last row.
 
-**Tried.** [The design](../large-calls-and-full-mempools.md#clients-that-ignore-their-grants) lists four variants of the replica. A pause in the reads of a client beyond its grant gave 14 s instead of 9 s.
-It cannot stop the bytes that fit in the sockets' buffers. It also delays that client's signing jobs and releases, which share the connection and alone return its credits.
-We have not tried a limit on the rate at which a replica reads from all clients together, with small receive buffers. That needs the link's bandwidth, which a replica does not know.
+**Fix.** The n-th striped client gets 64/n stripes. While a link has a queue, an envelope of 128 KiB or more waits until all reachable parties hold it. Only the oldest waiting envelope of a connection polls.
 
-**Test.** `TestReleaseClientsThatFillTheLinksDelayNoBlock` is an expected failure with the load of the fourth row. It depends on timing, and showed the bug in two of four runs. The simulation has neither CPU time nor shared links, so it cannot show this bug.
+| Load of de5420b3's clients | Longest time without a block, before | After |
+|---|---|---|
+| 15 clients with large messages, on 30 Mbit/s with a queue that drops packets | 3.0, 3.2 and 2.1 s | 0.3, 0.5 and 0.2 s |
+| the fourth row above, with the corrected emulator | not measured | 1.0, 1.2, 0.6, 1.0 and 0.3 s |
+| the first row above, with the parties on four cores and the gateways on two others; "before" lacks only the third fix | 1.5 and 4.0 s | 1.0, 0.8 and 0.7 s |
+| the first row above, with all processes on the same six cores | | **3.9 s** |
+
+In the last row, forty busy processes take the cores from the parties. That remains, as a case of [starved hosts](starved-hosts.md). We have not measured separate machines.
+
+**Cost.** A client that connects after many others gets few stripes: four if it is the sixteenth. On a congested link, a large envelope takes about a round trip longer, and up to 4 s longer if a reachable party does not acknowledge it.
+
+**Test.** `TestStripesOfAllConnectionsAreBounded`, `TestListenerRefusesStripesBeyondTheGrant`, the mempool's `congestion_test.go`, `TestTurnAtABottleneckCoversSeveralChunks` and `TestReleaseClientsThatFillTheLinksDelayNoBlock`.
+`BenchmarkReleaseClientsThatOverflowTheLinks` is the first row here. It showed the bug in each run, but is no test, because its emulator adds seconds on busy cores. The third fix has no test.

@@ -12,6 +12,6 @@ On shared cores a second cause was stronger: decoding the flood took 40% of a re
 **Fix.** A client sends a large call as its credits return. A mempool always has room for a leader's proposals, for governance and for a submitter below its share, and expired envelopes leave its quotas.
 Clients that ignore their grants share one tolerance, and one processor for decoding. [The design](../large-calls-and-full-mempools.md) has the trace, the bounds on memory and what remains.
 
-The longest time without a new entry was then 0.4 s. With forty gateways of the previous release on the same five cores, it was still 6.7 s, which is [an open bug](ignored-grants-stall-the-log.md).
+The longest time without a new entry was then 0.4 s. With forty gateways of the previous release on the same five cores, it was still 6.7 s, which was [a bug of its own](ignored-grants-stall-the-log.md).
 
 **Test.** `TestLivenessBesideClientsThatIgnoreTheirGrants`, `TestFullMempoolsDelayNoQuietSubmitter`, `TestBurstOfLargeCallsIsSignedAtCapacityAndDelaysNoQuietClient`, and the tests in the mempool's `quota_test.go`.
