@@ -106,9 +106,10 @@ func buildBacklog(b *testing.B) {
 type progress struct {
 	readAt                               time.Time
 	entryCount, fetchedBytes, hedgeCount float64
+	isConnected                          bool
 }
 
-var samplePattern = regexp.MustCompile(`\ncustody_storage_(entries|fetched_bytes_total|hedged_requests_total) (\S+)`)
+var samplePattern = regexp.MustCompile(`\ncustody_(?:storage_)?(entries|fetched_bytes_total|hedged_requests_total|connected_peers) (\S+)`)
 
 // readProgress returns zero counts for a replica that does not listen yet.
 func readProgress(ctx context.Context, party *devnet.Party) progress {
@@ -117,7 +118,7 @@ func readProgress(ctx context.Context, party *devnet.Party) progress {
 	for _, sample := range samplePattern.FindAllSubmatch(metrics, -1) {
 		values[string(sample[1])] = assert.RequireValue(strconv.ParseFloat(string(sample[2]), 64))
 	}
-	return progress{time.Now(), values["entries"], values["fetched_bytes_total"], values["hedged_requests_total"]}
+	return progress{time.Now(), values["entries"], values["fetched_bytes_total"], values["hedged_requests_total"], values["connected_peers"] > 0}
 }
 
 // waitForProgress returns the first reading for which isReached is true.
@@ -182,8 +183,8 @@ func saveProfile(b *testing.B, party *devnet.Party) {
 	assert.RequireNoError(b, os.WriteFile(*profilePath, assert.RequireValue(io.ReadAll(response.Body)), 0o600))
 }
 
-// BenchmarkCatchUp gives the last parties their store from before the backlog, and times the slowest from its first fetched byte until
-// it has applied the backlog. The failed and then the trickling parties are the first ones.
+// BenchmarkCatchUp gives the last parties their store from before the backlog, and times the slowest from its first
+// connection until it has applied the backlog. The failed and then the trickling parties are the first ones.
 func BenchmarkCatchUp(b *testing.B) {
 	if *directory == "" {
 		b.Skip("-dir is not set")
@@ -222,7 +223,7 @@ func BenchmarkCatchUp(b *testing.B) {
 		party := running.GetParty(id)
 		assert.RequireNoError(b, party.Replica.Start())
 		measurements.Go(func() {
-			starts[i] = waitForProgress(b, party, func(current progress) bool { return current.fetchedBytes > 0 })
+			starts[i] = waitForProgress(b, party, func(current progress) bool { return current.isConnected })
 			if i == 0 && *profilePath != "" {
 				measurements.Go(func() { saveProfile(b, party) })
 			}
