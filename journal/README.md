@@ -30,6 +30,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Returning parties on separate machines](reference-runs.md)
 - [The time that a restart takes](restart-time.md)
 - [Where a returning party's time goes](returning-parties.md)
+- [A faster start and a shorter serial stage for a catch-up](catch-up-speed.md)
 
 ## Keys and signing
 
