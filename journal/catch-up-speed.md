@@ -28,7 +28,7 @@ The builds alternated. No run had a wrong answer.
 | 180,000 payouts on 100 Mbit/s, for a pair beside two trickling peers, s | 1.71, 1.74, 1.88 | 1.74, 1.69, 1.55 |
 
 **The goal of 0.3 s above the floor is missed.** After 15 s the stall is 0.44 to 0.65 s above it, and after 4 s there is no measurable gain. Two new runs of `return-4s` had 19,639 and 12,552 misses, the second while I ran tests on the same cores. No old run had any.
-The restarts measure the host: both builds missed the bound in most runs, and one run of each at 4,000/s had misses. They need a quiet machine.
+The restarts measure the host: both builds missed the bound in most runs, and one run of each at 4,000/s had misses. With a load average of 65, a later build took 804, 697 and 690 ms at 1,000/s, and a build without any of these changes 665, 673 and 684 ms. So a short restart gains nothing.
 
 On separate machines, with 400 clients and 100,000 payouts/s, a pair rejoined after 5.9 and 6.5 s with the first changes below. In one later run a party took 4.6 s. In its profile the serial stage took 3.3 s, and the whole replica 3.8 cores. That was before the lookups were repeated in advance.
 
