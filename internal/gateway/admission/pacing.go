@@ -10,8 +10,9 @@ import (
 const (
 	// pacingWindow is the least time over which the rate of started streams is measured.
 	pacingWindow = time.Second
-	// maxPacedDelay bounds the Retry-After of a refused stream, since some callers ignore it or never return.
-	maxPacedDelay = 30 * time.Second
+	// maxPacedDelay bounds the Retry-After of a refused stream, since some callers ignore it or never return, and since
+	// the measured rate falls while a backlog drains. It is the most that pacing can add to a recovery.
+	maxPacedDelay = 8 * time.Second
 )
 
 // retryPacer spreads the retries of refused streams, so that they return at the rate at which streams start. If each

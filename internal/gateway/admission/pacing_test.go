@@ -8,7 +8,7 @@ import (
 
 // Each second, 100 streams start and 300 are refused.
 func TestRetriesReturnAtTheRateAtWhichStreamsStart(t *testing.T) {
-	const startRate, refusalRate, overloadSeconds = 100, 300, 8
+	const startRate, refusalRate, overloadSeconds = 100, 300, 4
 	var pacer retryPacer
 	startedAt, retryCounts := time.Now(), map[time.Duration]int{}
 	for i := range overloadSeconds * refusalRate {
@@ -22,7 +22,7 @@ func TestRetriesReturnAtTheRateAtWhichStreamsStart(t *testing.T) {
 		}
 		retryCounts[(elapsed+delay).Truncate(time.Second)]++
 	}
-	for second := 2 * time.Second; second < 20*time.Second; second += time.Second {
+	for second := 2 * time.Second; second <= maxPacedDelay; second += time.Second {
 		if count := retryCounts[second]; count < startRate-2 || count > startRate+2 {
 			t.Errorf("%d retries come at %s, expected about %d", count, second, startRate)
 		}
