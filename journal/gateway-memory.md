@@ -52,6 +52,7 @@ These single runs had a cluster, a gateway and its callers on five cores. The ca
 | 480 with batches of 380 replacements | 1,746 MiB | survived |
 | 16 with bodies of 61 MB | 1,789 MiB, without the cap | out of memory |
 | 30 with batches of 15,000 unknown keys | 1,771 MiB, without the cap | out of memory |
-| 12 with 11,200 payouts that conflict with messages of 16 KiB | not measured | out of memory |
+| 12 with 11,200 payouts that conflict with messages of 16 KiB | 1,783 MiB, without the cap | out of memory |
 
 That cap counts all writable mappings, which reached 2,160 MiB. They include the ballast of 128 MiB, which is never touched, and the pages that the runtime has returned. So it is stricter than a limit on resident memory.
+The last row had 1,722 MiB and survived the cap before a call kept the receipts of its conflicts. No run had a limit on resident memory.

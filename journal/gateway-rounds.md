@@ -37,3 +37,16 @@ A replacement is still sent only after it was compared with a receipt, or if the
 The two lookups of a refusal used to be in series. In parallel, both absences were true at the earlier of their two times, which is within the call. A `not_found` is discarded once a round has shown an entry for that ID.
 
 Not built: asking the services about every payout in advance, which would log a refusal for each small payout to a new account, and an event loop without rounds, which scans 15,000 payouts for each result.
+
+## Measurements
+
+A recorder drove seven gateways beside changing paused pairs, at a round trip of 80 ms, for 60 s with one seed. At the original 3,900 requests a second, its five cores were saturated, and the old build had windows of 9 s.
+So these runs have 580 a second, half of them from the workload with mixed batches, which is a larger share than originally. The cores were 57 to 72% busy, on a machine that others loaded heavily.
+
+| Build | Worst window of signing, ms | Of lookups, ms | Batches of `/v1/payouts`: p50 and p90, ms |
+|---|---|---|---|
+| before | 5,324; 4,882 | 1,040; 942 | 1,148 and 1,960; 1,099 and 1,878 |
+| after | 2,124; 1,606; 3,573; 1,834 | 1,146; 1,117; 2,862; 1,257 | 854 and 1,237; 850 and 1,251; 886 and 1,496; 785 and 1,273 |
+
+In the third run, single calls took up to 3.0 s too, at a load average of 133. The recorder's model of the rules found no wrong answer in the last three runs. The first predates its rules for version 6.
+**The goal of 1.5 s is missed.** One lookup that meets a change of the pair takes 1.1 s, and the round after it 0.35 s or more. The four changes were not measured separately.

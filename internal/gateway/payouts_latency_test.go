@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -18,17 +19,20 @@ import (
 // slowRoundDuration is a single call's worst latency beside changing paused pairs, at a round trip of 80 ms.
 const slowRoundDuration = 900 * time.Millisecond
 
-type slowSigner struct{ logSigner }
+type slowSigner struct {
+	logSigner
+	roundDuration time.Duration
+}
 
 func (s *slowSigner) SignBatch(ctx context.Context, requests []client.Request) ([]client.Result, error) {
-	time.Sleep(slowRoundDuration)
+	time.Sleep(s.roundDuration)
 	return s.logSigner.SignBatch(ctx, requests)
 }
 
 // GetReceipt reads the log before the payouts that are sent at the same time reach it, and returns after their results.
 func (s *slowSigner) GetReceipt(ctx context.Context, requestID string) (*receipt.Receipt, error) {
 	signed, err := s.logSigner.GetReceipt(ctx, requestID)
-	if sleepErr := wait.SleepFor(ctx, slowRoundDuration+time.Millisecond); sleepErr != nil {
+	if sleepErr := wait.SleepFor(ctx, s.roundDuration+time.Millisecond); sleepErr != nil {
 		return nil, sleepErr
 	}
 	return signed, err
@@ -53,7 +57,7 @@ func TestMixedBatchKeepsPromisedLatency(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			suite.IsolatePools(t)
 			synctest.Test(t, func(t *testing.T) {
-				handler := newPayoutHandler(&slowSigner{logSigner{messages: map[string][]byte{}}}, firstSecret)
+				handler := newPayoutHandler(&slowSigner{logSigner{messages: map[string][]byte{}}, slowRoundDuration}, firstSecret)
 				servePayouts(handler, formatPayout("logged"), formatPayout("other"))
 				startedAt := time.Now()
 				codes := servePayouts(handler, c.payouts...)
@@ -65,10 +69,30 @@ func TestMixedBatchKeepsPromisedLatency(t *testing.T) {
 	}
 }
 
+func TestReplacementInTwoSlowRoundsKeepsPromisedLatency(t *testing.T) {
+	// This is the worst latency of a lookup beside the same faults, on busy cores.
+	const roundDuration = 1100 * time.Millisecond
+	suite.IsolatePools(t)
+	synctest.Test(t, func(t *testing.T) {
+		handler := newPayoutHandler(&slowSigner{logSigner{messages: map[string][]byte{}}, roundDuration}, firstSecret)
+		servePayouts(handler, formatPayout("a"))
+		startedAt := time.Now()
+		if codes := servePayouts(handler, formatReplacement("b", "a", "BANKDEFF")); codes != codeOK {
+			t.Fatalf("the code is %s, expected a receipt", codes)
+		}
+		suite.ExpectFailure(t, suite.KnownBug{Name: "two-slow-rounds-in-series"}, func() error {
+			if duration := time.Since(startedAt); duration >= 2*time.Second {
+				return fmt.Errorf("the replacement took %s, the promise is under 2 s", duration)
+			}
+			return nil
+		})
+	})
+}
+
 func TestReplacementIsCheckedAgainstAFirstPayoutThatIsLoggedDuringTheCall(t *testing.T) {
 	suite.IsolatePools(t)
 	synctest.Test(t, func(t *testing.T) {
-		handler := newPayoutHandler(&slowSigner{logSigner{messages: map[string][]byte{}}}, firstSecret)
+		handler := newPayoutHandler(&slowSigner{logSigner{messages: map[string][]byte{}}, slowRoundDuration}, firstSecret)
 		go servePayouts(handler, formatPayout("a", "BANKDEFF", "OTHRDEFF"))
 		time.Sleep(slowRoundDuration / 2)
 		codes := servePayouts(handler, formatPayout("a"), formatReplacement("b", "a", "BANKDEFF"), formatReplacement("c", "a", "OTHRDEFF"))

@@ -8,6 +8,6 @@ Status: fixed. Rank 2.
 
 **Cause.** Each refused HTTP/2 call returned after 1 s, so the attempts grew with the backlog. Refusing them took a quarter of the CPU time or more. Once the rest was below the offered load, the backlog grew.
 
-**Fix.** `Retry-After` [spreads the retries](../gateway-limiter.md#pacing-the-retries) at the rate at which calls start. The backlog still needs its own CPU time, which is 10 s at half of the capacity.
+**Fix.** `Retry-After` [spreads the retries](../gateway-limiter.md#pacing-the-retries) at the rate at which calls start, over at most 8 s. The backlog still needs its own CPU time, which is 10 s at half of the capacity.
 
 **Tests.** `TestRefusalsOfALastingOverloadHaveAGrowingRetryAfter` and `TestRetriesReturnAtTheRateAtWhichStreamsStart`.

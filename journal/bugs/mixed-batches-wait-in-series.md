@@ -9,7 +9,7 @@ Status: fixed. Rank 2.
 **Cause.** The gateway answers a call once all its [rounds](../gateway-rounds.md) have ended. A batch with a conflict and a replacement takes four in a row. Since de5420b3, a conflict also costs a lookup, and we did not repeat the runs above.
 
 **Fix.** The first round also makes every lookup that a later step may need, the second resolves conflicts while it sends, and approval services are asked in advance about payouts that others wait for.
-[The design](../gateway-rounds.md#two-rounds) has the measurements, and says why the checks are as strict as before.
+[The design](../gateway-rounds.md#two-rounds) has the measurements, and says why the checks are as strict as before. [Two slow rounds](two-slow-rounds-in-series.md) can still exceed 2 s.
 
 **Tests.** `TestMixedBatchKeepsPromisedLatency` runs eight kinds of batch in virtual time, with 0.9 s for each round. `TestApprovalsAddNoRoundToAMixedBatch` counts the rounds beside a service.
 `TestReplacementIsCheckedAgainstAFirstPayoutThatIsLoggedDuringTheCall` guards against an outdated lookup.

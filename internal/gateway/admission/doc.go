@@ -22,7 +22,7 @@
 // own slowness from a stall.
 //
 // Once streams have been refused for a second, their Retry-After grows, so that the retries arrive
-// at the rate at which streams start.
+// at the rate at which streams start, or over 8 s.
 //
 // # Permits
 //

@@ -1,0 +1,14 @@
+# A replacement or a conflict takes two rounds, which faults can slow to over 2 s
+
+Status: open. Rank 2.
+
+**Found by** the model that measured the fix for [mixed batches](mixed-batches-wait-in-series.md).
+
+**How it showed.** Beside changing paused pairs at a round trip of 80 ms, one run had a worst window of 2.1 s, while no single signing call or lookup took over 1.3 s. [The other runs](../gateway-rounds.md#measurements) had 1.6, 1.8 and 3.6 s.
+
+**Cause.** The gateway compares a replacement with its first payout before it sends it, and reads a conflicting payout after the refusal. A change of the paused pair can delay each of the two rounds.
+
+**Attempt.** Four or more rounds became two. One round needs the parties to make the comparison, which is a new rule, and to return the logged message with a conflict. Sending a replacement unchecked would use up its ID.
+Not tried: a lookup that reports its message before it signs the receipt, which would save one round trip.
+
+**Test.** `TestReplacementInTwoSlowRoundsKeepsPromisedLatency` is an expected failure in virtual time, with 1.1 s for each round.
