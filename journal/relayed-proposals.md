@@ -49,6 +49,18 @@ Each cell is the worst p99 in ms of four seeds, before and after, with fsyncs of
 
 No run of the new code ended more than two terms. One run of an intermediate version had 2,208 ms with two slow disks, under a leader that filled its pipeline without censoring.
 
+## Real processes
+
+`BenchmarkFaults` ran the old and the new replicas alternately, at 500 payouts/s, with a round trip of 30 ms, fsyncs of 200 ms and four cores. Each cell has three worst windows in ms. No run had a miss or a violation. Neither build had the budget for hedges.
+
+| Scenario | Before | Term changes | After | Term changes |
+|---|--:|--:|--:|--:|
+| `propose-to-three-beside-three-slow-disks` | 3,884; 3,733; 3,733 | 2 | 1,667; 1,165; 1,287 | 0 |
+| `propose-to-three-beside-two-slow-disks` | 2,096; 2,138; 2,159 | 11 to 12 | 814; 775; 783 | 0 |
+| `censor-beside-five-slow-disks` | 2,014; 1,994; 1,994 | 2 | **2,055; 2,181**; 1,879 | 2 |
+
+All tests of `test/faults` passed once with that build, and the rolling upgrade from de5420b3 with a later one. The simulation passed 3,500 schedules, 2,100 liveness schedules and 2,100 of those with slow disks, over two builds.
+
 ## What stands in the way
 
 Two leaders that propose nothing are each suspected after 95 ms, and still cost 1.98 s. Six fsyncs lie in series, and each waits for up to half or all of a running one. Empty blocks keep the vote logs busy, which adds up to half an fsync to each term change.

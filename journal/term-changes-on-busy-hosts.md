@@ -32,4 +32,16 @@ Each row has ten seeds of 40 s. The term changes are their sum, and the latencie
 The timeouts are unchanged. The model has 4 to 5 changes a minute, about half of the real rate. They move the mean worst window by −41 to +32 ms, whereas the seeds of one row differ by 130 ms or more.
 A change ends the wait for a paused leader, and that pays for the changes that were needless. A higher least margin would give each faulty leader that much more time.
 
-The model has no signers that compete for the CPU, and a tenth of the rehearsal's envelopes. No real run compared the margins.
+The model has no signers that compete for the CPU, and a tenth of the rehearsal's envelopes.
+
+## Real processes
+
+Later runs stopped each party's processes in Pareto pauses of 10 to 500 ms, after a mean of 90 ms. Each had 20 s at 1,000 payouts/s, a round trip of 30 ms and four cores. The two builds alternated, with the same three seeds.
+
+| Least margin | Term changes | p50, ms | Worst window, ms |
+|---|--:|--:|--:|
+| 50 ms | 3, 4, 1 | 158, 166, 156 | 616, 695, 558 |
+| 350 ms | 2, 1, 0 | 162, 172, 162 | 564, 500, 367 |
+
+Unlike in the model, the higher margin was better in each pair, by 52 to 195 ms. It is still not the default: it would give each of two faulty leaders 300 ms more, where both now cost about 300 ms in all.
+A margin that rises only after a replaced leader turns out to have been paused would need evidence that a faulty leader cannot fake. I did not build one.
