@@ -34,8 +34,8 @@ const (
 	gapPerClient = 2500 * time.Microsecond
 	// A party grants loadGapFactor times the wait of an envelope for its processors, and with idle
 	// ones 1/idleGapDivisor of the longest gap. journal/envelope-gap.md compares other factors.
-	loadGapFactor  = 3
-	idleGapDivisor = 6
+	loadGapFactor  = 2
+	idleGapDivisor = 9
 	// The gap also has 1/processorGapDivisor of the time by which the wait for processors exceeds saturationDelay.
 	processorGapDivisor = 3
 )

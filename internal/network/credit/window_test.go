@@ -233,9 +233,9 @@ func TestEnvelopeGapOfManyClientsFollowsTheWaitForProcessors(t *testing.T) {
 		minGap, maxGap time.Duration
 	}{
 		"idle":              {stageTimes{commit: 80 * ms}, MaxEnvelopeGap / idleGapDivisor, MaxEnvelopeGap / idleGapDivisor},
-		"busy replica":      {stageTimes{intake: 2 * ms, apply: 10 * ms, commit: 120 * ms}, 140 * ms, 160 * ms},
-		"busy signer":       {stageTimes{commit: 80 * ms, signing: 80 * ms}, 230 * ms, 250 * ms},
-		"saturated replica": {stageTimes{intake: 10 * ms, commit: 300 * ms}, MaxEnvelopeGap, MaxEnvelopeGap},
+		"busy replica":      {stageTimes{intake: 2 * ms, apply: 10 * ms, commit: 120 * ms}, 90 * ms, 110 * ms},
+		"busy signer":       {stageTimes{commit: 80 * ms, signing: 80 * ms}, 150 * ms, 170 * ms},
+		"saturated replica": {stageTimes{intake: 12 * ms, commit: 300 * ms}, MaxEnvelopeGap, MaxEnvelopeGap},
 		"slow disks":        {stageTimes{commit: 600 * ms}, 290 * ms, 310 * ms},
 	} {
 		w := new(Window)
