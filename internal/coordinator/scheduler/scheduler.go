@@ -150,10 +150,9 @@ func (s *Scheduler) HandleResult(now time.Time, id protocol.PartyID, sessionID u
 	}
 	s.settleJob(session, id)
 	if age := session.getAge(now); age > 0 && !isRefusal {
-		// The results that queue up during a pause must not raise the estimate.
-		if age <= s.assessment.slack {
-			s.getParty(id).lag.AddSample(age)
-		} else if !s.assessment.usable.Contains(id) {
+		// The estimate follows a growing queue, but only slowly the results that collect during a pause.
+		s.getParty(id).lag.AddSample(min(age, 2*s.assessment.slack))
+		if age > s.assessment.slack && !s.assessment.usable.Contains(id) {
 			s.getParty(id).ejection.Eject(now, max(lateEjectionFactor*age, minEjection))
 		}
 		if state, _ := s.GetHealth(now, id); state == Healthy {
