@@ -11,6 +11,9 @@ Status: fixed. Rank 2.
 **Fix.** Each client's limit has a ceiling, which is its part of 125,000 credits. My first version stopped there, and made an overload worse: a client at its ceiling met no long queue, was not saturated,
 and so waited in order as in a stall. Accepted calls took 5.2 to 7.2 s. A client that the ceiling limits is now saturated.
 
+That ended the `busy` answers, but not the refused jobs. The sessions that wait for a paused party keep their part of the budget until their block is final, so their replacements did not fit: 55,000 jobs were refused within 1.5 s of the stall's end.
+A job now waits for the budget, within a second budget for such jobs. The other option was a message that aborts a replaced session, which earlier parties would not know.
+
 **Cost.** The throughput is at most 125,000 payouts for each latency and gap, so 200,000/s need both together to stay under 0.6 s.
 
-**Tests.** `TestGrantsInAStallFitThePartysMemory` and `TestOverloadOfALargeClusterByManyClientsKeepsPromisedLatency`.
+**Tests.** `TestGrantsInAStallFitThePartysMemory`, `TestJobBeyondTheBudgetWaitsWithinABound` and `TestOverloadOfALargeClusterByManyClientsKeepsPromisedLatency`.

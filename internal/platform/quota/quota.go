@@ -1,7 +1,11 @@
 // Package quota shares a memory budget among accounts.
 package quota
 
-import "sync"
+import (
+	"container/list"
+	"context"
+	"sync"
+)
 
 // thresholdFactor lets a single account use four fifths of a budget.
 const thresholdFactor = 4
@@ -13,17 +17,68 @@ type Budget struct {
 	mutex     sync.Mutex // guards the fields below
 	freeBytes int
 	usedBytes map[string]int // by account
+	// waiters holds each account's *waiter values, oldest first. It has no empty list.
+	waiters map[string]*list.List
+}
+
+type waiter struct {
+	byteCount int
+	reserved  chan struct{}
 }
 
 // NewBudget returns a budget of byteCount bytes.
 func NewBudget(byteCount int) *Budget {
-	return &Budget{freeBytes: byteCount, usedBytes: make(map[string]int)}
+	return &Budget{freeBytes: byteCount, usedBytes: make(map[string]int), waiters: make(map[string]*list.List)}
 }
 
 // ReserveBytes charges byteCount to account, or returns false.
 func (b *Budget) ReserveBytes(account string, byteCount int) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	return b.chargeBytes(account, byteCount)
+}
+
+// WaitForBytes is ReserveBytes that waits for room, in the order of the account's calls. It fails only once ctx has ended.
+func (b *Budget) WaitForBytes(ctx context.Context, account string, byteCount int) error {
+	added := &waiter{byteCount, make(chan struct{})}
+	b.mutex.Lock()
+	if b.waiters[account] == nil {
+		b.waiters[account] = list.New()
+	}
+	queue := b.waiters[account]
+	element := queue.PushBack(added)
+	b.admitWaiters(account)
+	b.mutex.Unlock()
+	select {
+	case <-added.reserved:
+		return nil
+	case <-ctx.Done():
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	select {
+	case <-added.reserved:
+		return nil
+	default:
+		queue.Remove(element)
+		b.admitWaiters(account)
+		return context.Cause(ctx)
+	}
+}
+
+// admitWaiters requires the mutex, and an account in waiters.
+func (b *Budget) admitWaiters(account string) {
+	queue := b.waiters[account]
+	for queue.Len() > 0 && b.chargeBytes(account, queue.Front().Value.(*waiter).byteCount) {
+		close(queue.Remove(queue.Front()).(*waiter).reserved)
+	}
+	if queue.Len() == 0 {
+		delete(b.waiters, account)
+	}
+}
+
+// chargeBytes requires the mutex.
+func (b *Budget) chargeBytes(account string, byteCount int) bool {
 	if byteCount > 0 && b.usedBytes[account]+byteCount > thresholdFactor*(b.freeBytes-byteCount) {
 		return false
 	}
@@ -32,7 +87,7 @@ func (b *Budget) ReserveBytes(account string, byteCount int) bool {
 	return true
 }
 
-// ReleaseBytes reverses a successful ReserveBytes.
+// ReleaseBytes reverses a successful ReserveBytes or WaitForBytes.
 func (b *Budget) ReleaseBytes(account string, byteCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -40,5 +95,8 @@ func (b *Budget) ReleaseBytes(account string, byteCount int) {
 	b.usedBytes[account] -= byteCount
 	if b.usedBytes[account] == 0 {
 		delete(b.usedBytes, account)
+	}
+	for waiting := range b.waiters {
+		b.admitWaiters(waiting)
 	}
 }

@@ -1,6 +1,11 @@
 package quota
 
-import "testing"
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+)
 
 func TestCompetingAccountsConvergeToEqualParts(t *testing.T) {
 	budget := NewBudget(900)
@@ -18,4 +23,34 @@ func TestCompetingAccountsConvergeToEqualParts(t *testing.T) {
 	if first, second := budget.usedBytes["first"], budget.usedBytes["second"]; first != 400 || second != 400 || !budget.ReserveBytes("third", 80) {
 		t.Errorf("the accounts hold %d and %d bytes, expected 400 each and room for a third", first, second)
 	}
+}
+
+func TestWaitersGetRoomInOrderAndBlockNoOtherAccount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewBudget(1000)
+		budget.ReserveBytes("busy", 800)
+		ended := make(chan string, 4)
+		startWaiter := func(ctx context.Context, name, account string, byteCount int) {
+			go func() {
+				if budget.WaitForBytes(ctx, account, byteCount) != nil {
+					name += " failed"
+				}
+				ended <- name
+			}()
+			synctest.Wait()
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		startWaiter(ctx, "cancelled", "busy", 500)
+		startWaiter(t.Context(), "large", "busy", 300)
+		startWaiter(t.Context(), "small", "busy", 10)
+		startWaiter(t.Context(), "other", "quiet", 50)
+		for _, step := range []func(){func() { budget.ReleaseBytes("busy", 100) }, cancel, func() { budget.ReleaseBytes("busy", 240) }, func() { budget.ReleaseBytes("busy", 10) }} {
+			step()
+			synctest.Wait()
+		}
+		names := []string{<-ended, <-ended, <-ended, <-ended}
+		if expected := []string{"other", "cancelled failed", "large", "small"}; !slices.Equal(names, expected) || budget.freeBytes != 190 || len(budget.waiters) != 0 {
+			t.Errorf("the waiters ended as %q and left %d free bytes, expected %q and 190", names, budget.freeBytes, expected)
+		}
+	})
 }

@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	maxOpenReadBytes  = 64 << 20
-	maxCheckpointSize = 1 << 10
+	maxOpenReadBytes = 64 << 20
+	// maxWaitingJobBytes bounds the jobs that wait for their signer's budget.
+	maxWaitingJobBytes = 48 << 20
+	maxCheckpointSize  = 1 << 10
 	// jobCost and minItemCost are charged against a budget, in bytes. The second
 	// also bounds the nonces that open jobs hold at a signer.
 	jobCost     = 4 << 10
@@ -86,7 +88,9 @@ func (c *Coordinator) StartJob(request *wire.Job, submission *Submission) (err e
 	if j.signer != nil {
 		j.budget = j.signer.budget
 	}
-	if refusal := j.reserveBytes(j.computeCost()); refusal != nil {
+	refusal := j.reserveBytes(j.computeCost())
+	isWaiting := refusal != nil && j.reserveWaitingBytes()
+	if refusal != nil && !isWaiting {
 		j.sendRefusal(refusal)
 		return nil
 	}
@@ -98,6 +102,12 @@ func (c *Coordinator) StartJob(request *wire.Job, submission *Submission) (err e
 	c.jobs.Go(func() {
 		defer func() { j.budget.ReleaseBytes(c.account.name, j.reservedBytes) }()
 		defer j.cancel(nil)
+		if isWaiting {
+			if err := j.waitForBudget(); err != nil {
+				j.sendRefusal(err)
+				return
+			}
+		}
 		if result, err := j.obtainResult(); err != nil {
 			j.sendRefusal(err)
 		} else {
@@ -185,6 +195,26 @@ func (j *job) reserveBytes(byteCount int) error {
 		return errOverBudget
 	}
 	j.reservedBytes += byteCount
+	return nil
+}
+
+// computeWaitingCost counts the goroutine and the request. The messages belong to the submission.
+func (j *job) computeWaitingCost() int { return 2*jobCost + len(j.request.SigningPackage) }
+
+// reserveWaitingBytes reports whether the job may wait for its signer's budget. After a stall, that is full of sessions
+// which need a failed party. A refusal of their replacements would cost the nonces of all signers, again and again.
+func (j *job) reserveWaitingBytes() bool {
+	return j.signer != nil && j.submission != nil && len(j.request.Messages) == 0 &&
+		j.coordinator.relay.waitingBudget.ReserveBytes(j.coordinator.account.name, j.computeWaitingCost())
+}
+
+func (j *job) waitForBudget() error {
+	accountName, cost := j.coordinator.account.name, j.computeCost()
+	defer j.coordinator.relay.waitingBudget.ReleaseBytes(accountName, j.computeWaitingCost())
+	if err := j.budget.WaitForBytes(j.ctx, accountName, cost); err != nil {
+		return err
+	}
+	j.reservedBytes += cost
 	return nil
 }
 

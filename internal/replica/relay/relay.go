@@ -66,8 +66,10 @@ type Relay struct {
 	config      Config
 	jobCounters *prometheus.CounterVec
 	// readBudget covers the open jobs of KIND_READ, which have no signer.
-	readBudget   *quota.Budget
-	peerLimiters [protocol.PartyCount]*rate.Limiter
+	readBudget *quota.Budget
+	// waitingBudget covers the jobs that wait for a signer's budget.
+	waitingBudget *quota.Budget
+	peerLimiters  [protocol.PartyCount]*rate.Limiter
 
 	mutex        sync.Mutex // guards the fields below
 	accounts     map[string]*account
@@ -86,7 +88,7 @@ func New(config Config) *Relay {
 	r := &Relay{
 		config: config, readBudget: quota.NewBudget(maxOpenReadBytes), accounts: make(map[string]*account),
 		coordinators: make(map[*Coordinator]struct{}), signers: make(map[*signerLink]struct{}), pools: make(map[uint64]*pool),
-		signerVersions: make(map[*transport.Conn]uint8),
+		signerVersions: make(map[*transport.Conn]uint8), waitingBudget: quota.NewBudget(maxWaitingJobBytes),
 	}
 	for i := range r.peerLimiters {
 		r.peerLimiters[i] = rate.NewLimiter(maxPeerJobRate, maxPeerJobRate)

@@ -333,8 +333,9 @@ func TestFaultyJobEndsTheConnection(t *testing.T) {
 }
 
 // countAdmittedItems sends jobs of itemCount items until the relay refuses one, and
-// returns the number of items before that.
+// returns the number of items before that. No job can wait.
 func (c *coordinator) countAdmittedItems(itemCount int) (admittedCount int) {
+	c.fixture.relay.FillWaitingBudget()
 	for ; ; admittedCount += itemCount {
 		if admittedCount%1024 == 0 {
 			c.announceNonces()
@@ -343,6 +344,31 @@ func (c *coordinator) countAdmittedItems(itemCount int) (admittedCount int) {
 		if c.fixture.receiveCommand().GetJob() == nil {
 			c.checkRefused("too many open jobs")
 			return admittedCount
+		}
+	}
+}
+
+func TestJobBeyondTheBudgetWaitsWithinABound(t *testing.T) {
+	const itemCount = 64
+	f := startFixture(t)
+	f.openSubmission(buildRequests(protocol.MaxMessageSize, slices.Repeat([]string{"a"}, itemCount)...))
+	c := f.connectSubmitter("a")
+	c.countAdmittedItems(itemCount)
+	f.relay.ReleaseWaitingBytes(32 << 10) // That is room for one job.
+	c.announceNonces()
+	waiting := c.newJob(wire.Job_KIND_PAYOUTS, listPositions(itemCount)...)
+	waiting.FirstSequence = 1000
+	c.sendJob(waiting)
+	c.sendJob(c.newJob(wire.Job_KIND_PAYOUTS, listPositions(itemCount)...))
+	if command := f.receiveCommand(); command.GetDiscard() == nil || command.GetDiscard().FirstSequence == waiting.FirstSequence {
+		t.Fatalf("got command %v, expected the nonces of only the second job to be discarded", command)
+	}
+	c.checkRefused("too many open jobs")
+
+	f.sendResult(&wire.SignerResult{JobId: 1, Refusal: "ended"})
+	for command := f.receiveCommand(); command.GetJob().GetNonces().GetFirstSequence() != waiting.FirstSequence; command = f.receiveCommand() {
+		if command.GetAbortJob() != 1 {
+			t.Fatalf("got command %v, expected the job that has waited", command)
 		}
 	}
 }
