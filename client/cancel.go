@@ -43,9 +43,9 @@ func (c *Client) CancelRequest(ctx context.Context, request Request) (CancelResu
 	}
 	startedAt := time.Now()
 	result := c.runRequest(ctx, protocol.KindCancellations, request)
-	if result.Err != nil && result.Err.Code == CodeCancelled && c.engine.NeedsCanonicalCancellation(request.RequestID) {
-		ctx, cancel := context.WithDeadline(ctx, startedAt.Add(CallTimeout))
-		defer cancel()
+	ctx, cancel := context.WithDeadline(ctx, startedAt.Add(CallTimeout))
+	defer cancel()
+	if result.Err != nil && result.Err.Code == CodeCancelled && c.engine.NeedsCanonicalCancellation(ctx, request.RequestID) {
 		sendCancellation := func(request Request) *Error { return c.runRequest(ctx, protocol.KindCancellations, request).Err }
 		if err := cancelCanonicalForm(request, sendCancellation); err != nil {
 			return CancelResult{}, err
@@ -60,8 +60,6 @@ func (c *Client) CancelRequest(ctx context.Context, request Request) (CancelResu
 	}
 	if result.Err.Code == CodeRequestIDConflict && result.Err.LoggedKeyID == "" && result.Err.LoggedRequestID == "" {
 		// The parties refuse another key without naming it. A lookup that expects this key proves it.
-		ctx, cancel := context.WithDeadline(ctx, startedAt.Add(CallTimeout))
-		defer cancel()
 		if lookup := c.runRequest(ctx, protocol.KindLookups, request); lookup.Err != nil && lookup.Err.Code == CodeRequestIDConflict {
 			return CancelResult{}, lookup.Err
 		}

@@ -238,9 +238,12 @@ func decodeDiagnosis(problems []*wire.PartyProblem) (diagnosis status.Diagnosis)
 	return diagnosis
 }
 
-// NeedsCanonicalCancellation reports whether a cancellation of requestID may leave other spellings of its UUID
-// open to signing, and one of the canonical form would close them. That holds under the rules of version 5.
-func (e *Engine) NeedsCanonicalCancellation(requestID string) bool {
-	return receipt.CanonicalizeRequestID(requestID) != requestID && !e.readiness.hasActiveRules(protocol.BlockVersion6) &&
-		!e.readiness.lacksRules(protocol.BlockVersion5, protocol.AllParties, time.Now())
+// NeedsCanonicalCancellation reports whether a cancellation of requestID, which was just answered, may leave other spellings of its
+// UUID open to signing, and one of the canonical form would close them. That holds under the rules of version 5, and if they are unknown.
+func (e *Engine) NeedsCanonicalCancellation(ctx context.Context, requestID string) bool {
+	if receipt.CanonicalizeRequestID(requestID) == requestID || e.readiness.hasActiveRules(protocol.BlockVersion6) {
+		return false
+	}
+	isActive, err := e.waitForRules(ctx, time.Now())
+	return isActive || err != nil
 }
