@@ -303,6 +303,33 @@ func TestEmptyBudgetDelaysAHedgeOnlyUntilItIsOverdue(t *testing.T) {
 	}
 }
 
+// runLoadInDebt is runLoad with the largest debt of hedges.
+func (m *model) runLoadInDebt(duration time.Duration) {
+	for range duration / (10 * time.Millisecond) {
+		m.budget.hedgeDebt = maxDebtFactor * m.budget.getBurst()
+		m.runLoad(10 * time.Millisecond)
+	}
+}
+
+func TestLargestDebtDelaysAHedgeOnlyUntilMaxDebtAge(t *testing.T) {
+	m := newModel(t)
+	m.runLoad(300 * time.Millisecond)
+	m.behaviors[1].delay, m.behaviors[2].delay = never, never
+	m.runLoadInDebt(time.Second)
+	m.requireCompletion(maxDebtAge + inspectionInterval + 2*oneWayDelay)
+}
+
+func TestLargestDebtDelaysNoReplacementOfAbsentPartiesInAStall(t *testing.T) {
+	m := newModel(t)
+	m.behaviors[1].delay, m.behaviors[2].delay = never, never
+	m.addTask(Task{Holders: protocol.AllParties, Threshold: 5, NonceCount: 1}, time.Second)
+	m.advanceClock(oneWayDelay)
+	m.budget.hedgeDebt = maxDebtFactor * m.budget.getBurst()
+	m.SetAvailable(protocol.AllParties.Without(1).Without(2))
+	m.advanceClock(time.Second)
+	m.requireCompletion(oneWayDelay)
+}
+
 // runStarvedLoad makes each party in turn slow and silent for 60 ms, as a shortage of processors does.
 func (m *model) runStarvedLoad(duration time.Duration) {
 	random := rand.New(rand.NewPCG(1, 0))
@@ -325,8 +352,8 @@ func TestStarvedPartiesCauseFewExtraSessionsAtAnyLoad(t *testing.T) {
 		m.runStarvedLoad(4 * time.Second)
 		clear(m.sessionCounts)
 		m.runStarvedLoad(6 * time.Second)
-		if hedgeShare := float64(m.sessionCounts[CauseHedge]) / float64(m.sessionCounts[CauseFirst]); hedgeShare > 0.12 {
-			t.Errorf("tasks of %d nonces got sessions %v, expected at most 12%% hedges", taskSize, m.sessionCounts)
+		if hedgeShare := float64(m.sessionCounts[CauseHedge]) / float64(m.sessionCounts[CauseFirst]); hedgeShare < 0.03 || hedgeShare > 0.12 {
+			t.Errorf("tasks of %d nonces got sessions %v, expected 3 to 12%% hedges", taskSize, m.sessionCounts)
 		}
 	}
 }

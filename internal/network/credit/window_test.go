@@ -232,7 +232,7 @@ func TestEnvelopeGapOfManyClientsFollowsTheWaitForProcessors(t *testing.T) {
 		times          stageTimes
 		minGap, maxGap time.Duration
 	}{
-		"idle":              {stageTimes{commit: 80 * ms}, MaxEnvelopeGap / idleGapDivisor, MaxEnvelopeGap / idleGapDivisor},
+		"idle":              {stageTimes{commit: 80 * ms}, 50 * ms, 50 * ms},
 		"busy replica":      {stageTimes{intake: 2 * ms, apply: 10 * ms, commit: 120 * ms}, 90 * ms, 110 * ms},
 		"busy signer":       {stageTimes{commit: 80 * ms, signing: 80 * ms}, 150 * ms, 170 * ms},
 		"saturated replica": {stageTimes{intake: 12 * ms, commit: 300 * ms}, MaxEnvelopeGap, MaxEnvelopeGap},

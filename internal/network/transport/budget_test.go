@@ -99,8 +99,8 @@ func TestDialerStopsJoiningAfterARefusal(t *testing.T) {
 	})
 	conn := assert.RequireValue(identity.Dial(t.Context(), Endpoint{Address: listener.Addr().String(), Key: key}, LaneClient))
 	joinStripes, joined := conn.dialStripes, make(chan struct{})
-	conn.dialStripes = func() {
-		joinStripes()
+	conn.dialStripes = func(conn *Conn) {
+		joinStripes(conn)
 		close(joined)
 	}
 	frames := make(chan []byte, 1)

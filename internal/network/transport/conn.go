@@ -71,7 +71,7 @@ type Conn struct {
 	// roundTrip is the kernel's measurement during the handshake, or 0 if unknown.
 	roundTrip time.Duration
 	// dialStripes is nil on the listener's side.
-	dialStripes func()
+	dialStripes func(*Conn)
 	// leaveHandshakes removes the first stripe from the listener's handshakeTable. It is nil on the dialer's side.
 	leaveHandshakes func()
 
@@ -119,9 +119,10 @@ type Conn struct {
 }
 
 // newConn starts a connection on its first stripe. The connection ends with ctx.
-func (i *Identity) newConn(ctx context.Context, first *stripe) *Conn {
+func (i *Identity) newConn(ctx context.Context, first *stripe, dialStripes func(*Conn)) *Conn {
 	c := &Conn{
 		lane:         first.getLane(),
+		dialStripes:  dialStripes,
 		peerKey:      first.getPeerKey(),
 		peerInstance: readInstance(first.tlsConn.ConnectionState().PeerCertificates[0]),
 		roundTrip:    i.measureRoundTrip(first.socket),

@@ -58,9 +58,7 @@ func (i *Identity) Dial(ctx context.Context, endpoint Endpoint, lane Lane) (_ *C
 		return nil, err
 	}
 	first.socket.enableReadBuffer()
-	conn := i.newConn(ctx, first)
-	conn.dialStripes = func() { i.joinStripes(conn, endpoint, token) }
-	return conn, nil
+	return i.newConn(ctx, first, func(conn *Conn) { i.joinStripes(conn, endpoint, token) }), nil
 }
 
 func (i *Identity) dialStripe(ctx context.Context, endpoint Endpoint, lane Lane) (*stripe, error) {

@@ -100,7 +100,7 @@ func (s *server) serveSocket(ctx context.Context, tcpConn net.Conn) error {
 		return nil
 	}
 	accepted.socket.enableReadBuffer()
-	conn := s.identity.newConn(ctx, accepted)
+	conn := s.identity.newConn(ctx, accepted, nil)
 	conn.leaveHandshakes = leaveHandshakes
 	conn.collectsFrames.Store(conn.lane == LaneSigner)
 	defer conn.Close()

@@ -128,7 +128,7 @@ func (c *Conn) allowStripes() {
 
 func (c *Conn) startStripes() {
 	if c.dialStripes != nil && !c.reader.isStriped.Swap(true) {
-		go c.dialStripes()
+		go c.dialStripes(c)
 	}
 }
 
