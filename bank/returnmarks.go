@@ -40,7 +40,8 @@ func cutReturnMarks(text string) (digits string, marks returnMarks, err error) {
 }
 
 // buildReturnMarks returns the marks of those requestIDs whose returns the bank has recorded itself. Every ledger
-// finds a void or expired payout again, so the return of its omission needs none.
+// finds a void or expired payout again, so the return of its omission needs none. A mark counts every return at its
+// log size, as checkReturnMarks does, because an uncounted one could stand in for a lost one.
 func (j *journal) buildReturnMarks(requestIDs []string) returnMarks {
 	marks := returnMarks{}
 	for _, requestID := range requestIDs {
@@ -51,8 +52,8 @@ func (j *journal) buildReturnMarks(requestIDs []string) returnMarks {
 	if len(marks) == 0 {
 		return marks
 	}
-	for requestID, position := range j.returnedAt {
-		if _, isMarked := marks[position.Size]; isMarked && !j.isReturnedByOmission[requestID] {
+	for _, position := range j.returnedAt {
+		if _, isMarked := marks[position.Size]; isMarked {
 			marks[position.Size]++
 		}
 	}
@@ -82,7 +83,7 @@ func (j *journal) checkReturnMarks(marks returnMarks) error {
 	}
 	for _, logSize := range slices.Sorted(maps.Keys(marks)) {
 		if returnCounts[logSize] < marks[logSize] {
-			return fmt.Errorf("%w: it has %d of the %d returns at log size %d that the history hash states; repeat them with `custody bank return --log-size %d`, and then this run",
+			return fmt.Errorf("%w: it has %d of the %d returns at log size %d that the history hash states; repeat them, including those of omitted payouts, with `custody bank return --log-size %d`, and then this run",
 				ErrMissingReturns, returnCounts[logSize], marks[logSize], logSize, logSize)
 		}
 	}
@@ -90,21 +91,23 @@ func (j *journal) checkReturnMarks(marks returnMarks) error {
 }
 
 // FormatReturnMarks returns what the payment system appends to its stored history hash, or stores as that
-// hash before the first batch, when it stores the returns of requestIDs and has not booked their batches.
-// The result is empty if a run has stated that each of those batches is booked.
+// hash before the first batch, when it stores the returns of requestIDs. It has a mark for each of their log sizes
+// at which the bank has stopped a payout, and no run has stated that the batch of that payout is booked.
 func (l *Ledger) FormatReturnMarks(requestIDs ...string) (string, error) {
-	if err := l.updateIndex(); err != nil {
+	bookedOrdinal := l.lastBooked - l.batches[0].Number
+	returned, err := l.findReturnedPayouts(bookedOrdinal + 1)
+	if err != nil {
 		return "", err
 	}
-	var stoppedIDs []string
+	stoppedIDs := l.listStoppedIDs(bookedOrdinal)
+	for _, reasons := range returned {
+		stoppedIDs = slices.AppendSeq(stoppedIDs, maps.Keys(reasons))
+	}
+	allMarks, marks := l.buildReturnMarks(stoppedIDs), returnMarks{}
 	for _, requestID := range requestIDs {
-		paid, err := l.findExactPayment(requestID)
-		if err != nil {
-			return "", l.index.discardIfCorrupt(err)
-		}
-		if paid == nil && l.isReturnedEarly[requestID] || paid != nil && paid.batch > l.lastBooked {
-			stoppedIDs = append(stoppedIDs, requestID)
+		if logSize := l.GetReturnLogSize(requestID); allMarks[logSize] > 0 {
+			marks[logSize] = allMarks[logSize]
 		}
 	}
-	return l.buildReturnMarks(stoppedIDs).String(), nil
+	return marks.String(), nil
 }

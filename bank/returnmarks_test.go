@@ -145,11 +145,53 @@ func TestHashOfAnEarlierBatchKeepsTheMark(t *testing.T) {
 	logSize := assert.RequireValue(b.returnWithOptions(0, ReturnOptions{}, "stopped"))
 	b.now = b.now.AddDate(0, 0, 1)
 	assert.RequireValue(b.acceptExactly(AcceptOptions{UnbookedBatches: []int{2}}))
-	if first, second := b.getHistoryHash(1), b.getHistoryHash(2); first != fmt.Sprint(digits, "+1@", logSize) || len(second) != len(digits) {
-		t.Fatalf("the hashes are %s and %s, expected a mark of one return only after the first", first, second)
+	if first, second := b.getHistoryHash(1), b.getHistoryHash(2); first != fmt.Sprint(digits, "+2@", logSize) || len(second) != len(digits) {
+		t.Fatalf("the hashes are %s and %s, expected a mark of both returns only after the first", first, second)
 	}
 	if _, err := backup.acceptExactly(AcceptOptions{LastBatch: 1, HistoryHash: b.getHistoryHash(1), UnbookedBatches: []int{2}}); !errors.Is(err, ErrMissingReturns) {
 		t.Errorf("the backup's error is %v, expected ErrMissingReturns", err)
+	}
+}
+
+func TestOmissionDoesNotSatisfyTheMarkOfAnotherReturn(t *testing.T) {
+	b := newService(t).createBank(t, ownBank, ownKeys)
+	receipts := []*receipt.Receipt{b.signPayout("stopped"), b.signPayout("expired", setPayBy("2040-03-01")), b.signPayout("other")}
+	assert.RequireValue(b.acceptExactly(AcceptOptions{}, receipts...))
+	withoutOmission := b.copyLedger()
+	b.now = b.now.AddDate(0, 0, 1)
+	withoutOmission.now = b.now
+	options := AcceptOptions{UnbookedBatches: []int{1}}
+	assert.RequireValue(b.acceptExactly(options))
+	withOmission := b.copyLedger()
+	logSize := assert.RequireValue(b.returnWithOptions(0, ReturnOptions{}, "stopped"))
+	options.HistoryHash = b.formatReturnMarks("stopped")
+	for _, recovered := range []*testBank{withOmission, withoutOmission} {
+		for _, requestID := range []string{"expired", "stopped"} {
+			if _, err := recovered.acceptExactly(options); !errors.Is(err, ErrMissingReturns) {
+				t.Fatalf("before the return of %s is repeated, the error is %v, expected ErrMissingReturns", requestID, err)
+			}
+			assert.RequireValue(recovered.returnWithOptions(0, ReturnOptions{LogSize: logSize}, requestID))
+		}
+		if listedIDs := readListedIDs(assert.RequireValue(recovered.acceptExactly(options)).Batches); listedIDs != "other" {
+			t.Errorf("the ledger lists %q, expected only the other payout", listedIDs)
+		}
+	}
+}
+
+func TestReturnOfABookedPayoutDoesNotSatisfyAnEarlierMark(t *testing.T) {
+	b := newService(t).createBank(t, ownBank, ownKeys)
+	b.checkOutcome(b.signPayout("booked"), accepted)
+	options := AcceptOptions{LastBatch: 1, HistoryHash: b.getHistoryHash(1)}
+	assert.RequireValue(b.acceptExactly(options, b.signPayout("stopped")))
+	backup := b.copyLedger()
+	for _, requestID := range []string{"stopped", "booked"} {
+		assert.RequireValue(b.recordReturn(requestID))
+		options.HistoryHash += b.formatReturnMarks(requestID)
+	}
+	logSize := assert.RequireValue(b.returnWithOptions(0, ReturnOptions{}, "booked"))
+	assert.RequireValue(backup.returnWithOptions(0, ReturnOptions{LogSize: logSize}, "booked"))
+	if _, err := backup.acceptExactly(options); !errors.Is(err, ErrMissingReturns) {
+		t.Errorf("with the hash %s, the error is %v, expected ErrMissingReturns", options.HistoryHash, err)
 	}
 }
 

@@ -55,6 +55,7 @@ That was wrong twice: the stored hash can change before a booking, and a return 
 | **A mark with the number of returns at a log size, appended to the hash** | Chosen. The bank's job already passes the hash, marks only accumulate until a booking, and the error names the `--log-size` to repeat. |
 
 A mark counts returns, and does not name them. So a mistyped ID that is also logged, or a new return at the same log size, can stand in for a lost one.
+At first a mark left out the returns of omissions, so that a recovery need not repeat them. [They then stood in for a lost one too](bugs/bank-omission-satisfies-mark.md).
 
 A bank may not store the mark. So the ledger also compares a repeated return with the log's size at the payout's last listing. Refusing every earlier return would have been simpler,
 but an operator may run `accept` first to test the backup, and must then still be able to stop the payout. So the return is recorded, and lapses if the batch is booked with the payout.

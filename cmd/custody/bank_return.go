@@ -61,7 +61,7 @@ func (c *bankReturnCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("the returns are recorded, so repeat the command to print their mark: %w", err)
 	}
 	if marks != "" {
-		fmt.Fprintf(os.Stderr, "Unless the batch of each of these payouts is booked, append %s to the history hash in the payment system now. It stops a recovered ledger that lacks these returns.\n", marks)
+		fmt.Fprintf(os.Stderr, "Unless the batch of every payout that is returned at such a log size is booked, append %s to the history hash in the payment system now. It stops a recovered ledger that lacks these returns.\n", marks)
 	}
 	numbers, err := ledger.ListBatchesWithReturns()
 	for _, number := range numbers {
