@@ -294,11 +294,7 @@ func (t *approverTable) signBatch(ctx context.Context, signer Signer, requests [
 			return nil, err
 		}
 	}
-	results := make([]client.Result, len(payouts))
-	for i, p := range payouts {
-		results[i] = p.result
-	}
-	return results, nil
+	return listResults(payouts), nil
 }
 
 // signRound sends payouts once. It gives each a result, except those that are to be sent again with a further approval.

@@ -290,15 +290,7 @@ func (h *Handler) serveSign(c *call) error {
 	if err := c.admitCall(1, err); err != nil {
 		return err
 	}
-	if request.objection != nil {
-		results := make([]client.Result, 1)
-		if _, err := c.selectSendable([]messageRequest{request}, results); err != nil {
-			return err
-		} else if results[0].Err != nil {
-			return results[0].Err
-		}
-	}
-	signed, err := c.signer.Sign(c.request.Context(), request.Request)
+	signed, err := c.signMessage(request)
 	if err != nil {
 		return err
 	}
@@ -307,16 +299,12 @@ func (h *Handler) serveSign(c *call) error {
 }
 
 func (h *Handler) serveSignBatch(c *call) error {
-	decoded, results, err := decodeBatch(c)
+	requests, results, err := decodeBatch(c)
 	if err := c.admitCall(len(results), err); err != nil {
 		return err
 	}
-	requests, err := c.selectSendable(decoded, results)
-	if err != nil {
-		return err
-	}
 	if len(requests) > 0 {
-		signed, err := c.signer.SignBatch(c.request.Context(), requests)
+		signed, err := c.signMessages(requests)
 		if err != nil {
 			return err
 		}

@@ -22,11 +22,13 @@ var errNoBlindingSecret = client.Errorf(client.CodeUnavailable,
 	"this gateway has no blinding secret, so it builds no private payout and this call sent nothing; give it the platform's %s, which `custody setup blinding-secret` creates", config.BlindingFileName)
 
 // privatePayout is one element of a call to POST /v1/payouts. Only Request reaches the SDK.
-// A request of another route has no instruction, and passes as one through the rounds for approvals.
+// A request of another route has no instruction, and passes as one through the rounds for approvals and objections.
 type privatePayout struct {
 	client.Request
 	instruction, salt []byte
 	replacesID        string
+	// precedingID is replaces in a message that the caller has built. The parties check it, so the payout only must not overtake that ID.
+	precedingID string
 	// objection says why no bank could pay the payout. It does not refuse one that is logged.
 	objection error
 	// inquiry is nil unless an approval service can approve the payout.
@@ -69,6 +71,12 @@ func selectPayouts(payouts []*privatePayout, isSelected func(*privatePayout) boo
 	return selected
 }
 
+// reserveChecks reserves the memory for the lookups of signPayouts.
+func (c *call) reserveChecks(payouts []*privatePayout) error {
+	checkCount := len(selectPayouts(payouts, (*privatePayout).needsLookup))
+	return c.reserveBytes(estimateLookupSize(checkCount) + estimateLookupSize(2*min(checkCount, maxPrefetchedPayouts)))
+}
+
 // admitPayouts decodes the body, and builds each message with the first of secrets.
 func (h *Handler) admitPayouts(c *call) (payouts []*privatePayout, secrets []config.BlindingSecret, err error) {
 	if secrets = *h.blindingSecrets.Load(); len(secrets) == 0 {
@@ -76,8 +84,7 @@ func (h *Handler) admitPayouts(c *call) (payouts []*privatePayout, secrets []con
 	}
 	payouts, err = decodePayouts(c, &secrets[0], time.Now())
 	if err == nil {
-		checkCount := len(selectPayouts(payouts, (*privatePayout).needsLookup))
-		err = c.reserveBytes(estimateLookupSize(checkCount) + estimateLookupSize(2*min(checkCount, maxPrefetchedPayouts)))
+		err = c.reserveChecks(payouts)
 	}
 	if err := c.admitCall(len(payouts), err); err != nil {
 		return nil, nil, err
@@ -122,6 +129,7 @@ func newRetryResult(action string, cause error) client.Result {
 }
 
 // signPayouts gives each payout a result, unless it returns an error, which means that it sent nothing.
+// secrets is empty if the caller has built the messages, whose conflicts are then final.
 //
 // It takes two rounds with the parties. The first sends the payouts that depend on nothing, and makes the lookups
 // that the others may need. The second sends the others, and resolves the conflicts of the first.
@@ -151,7 +159,7 @@ func (c *call) signPayouts(payouts []*privatePayout, secrets []config.BlindingSe
 			if len(conflicting) > 0 || len(ready) < len(payouts) {
 				c.lookups.recordResults(ready)
 			}
-			if len(conflicting) > 0 {
+			if len(conflicting) > 0 && len(secrets) > 0 {
 				finishResolutions = append(finishResolutions, c.startResolution(ctx, conflicting, secrets, len(payouts)))
 			}
 		}
@@ -178,6 +186,8 @@ func selectPayoutRound(payouts []*privatePayout) (ready, unchecked []*privatePay
 			p.result.Err = errEarlierUndecided
 		case p.needsLookup():
 			unchecked = append(unchecked, p)
+			order.raiseState(p.RequestID, idAwaited)
+		case p.precedingID != "" && order.getState(p.precedingID) == idAwaited:
 			order.raiseState(p.RequestID, idAwaited)
 		case state != idAwaited:
 			ready = append(ready, p)
@@ -260,6 +270,14 @@ func listRequests(payouts []*privatePayout) []client.Request {
 		requests[i] = p.Request
 	}
 	return requests
+}
+
+func listResults(payouts []*privatePayout) []client.Result {
+	results := make([]client.Result, len(payouts))
+	for i, p := range payouts {
+		results[i] = p.result
+	}
+	return results
 }
 
 // setResults takes the return values of the SignBatch that is named by action.

@@ -32,12 +32,16 @@ func formatOldPayouts(payoutCount int) (payouts []string) {
 	return payouts
 }
 
-// servePayouts uses no socket, so it works in virtual time.
-func servePayouts(handler *Handler, payouts ...string) (codes string) {
-	request, recorder := httptest.NewRequest(http.MethodPost, "/v1/payouts", strings.NewReader(wrapPayouts(payouts...))), httptest.NewRecorder()
+// serveBody uses no socket, so it works in virtual time.
+func serveBody(handler *Handler, path, body string) testResponse {
+	request, recorder := httptest.NewRequest(http.MethodPost, path, strings.NewReader(body)), httptest.NewRecorder()
 	request.Header.Set("Authorization", "Bearer "+testToken)
 	handler.ServeHTTP(recorder, request)
-	return testResponse{body: recorder.Body.Bytes()}.listCodes()
+	return testResponse{body: recorder.Body.Bytes()}
+}
+
+func servePayouts(handler *Handler, payouts ...string) (codes string) {
+	return serveBody(handler, "/v1/payouts", wrapPayouts(payouts...)).listCodes()
 }
 
 func newPayoutHandler(signer Signer, secrets ...config.BlindingSecret) *Handler {

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -67,39 +66,40 @@ func resolveObjection(objection, lookupErr error) client.Result {
 	}
 }
 
-// selectSendable returns the requests that have no objection or are logged, and sets the results of the
-// others. results has one element without an error for each of requests.
-func (c *call) selectSendable(requests []messageRequest, results []client.Result) ([]client.Request, error) {
-	var suspects []*privatePayout
+// signMessages is SignBatch for the requests of c. If one has an objection, they take the rounds of signPayouts.
+func (c *call) signMessages(requests []messageRequest) ([]client.Result, error) {
+	if !slices.ContainsFunc(requests, func(request messageRequest) bool { return request.objection != nil }) {
+		plain := make([]client.Request, len(requests))
+		for i := range requests {
+			plain[i] = requests[i].Request
+		}
+		return c.signer.SignBatch(c.request.Context(), plain)
+	}
+	payouts := make([]*privatePayout, len(requests))
 	for i := range requests {
-		if requests[i].objection != nil {
-			suspects = append(suspects, &privatePayout{Request: requests[i].Request, objection: requests[i].objection})
+		payouts[i] = &privatePayout{Request: requests[i].Request, objection: requests[i].objection}
+		payouts[i].result.Err = c.signer.checkRequest(&requests[i].Request)
+		if receipt.IsReplacement(requests[i].Message) {
+			payout, _ := receipt.ParsePayout(requests[i].Message) // The SDK refuses an invalid payout.
+			payouts[i].precedingID = payout.Replaces
 		}
 	}
-	if len(suspects) > 0 {
-		if err := c.reserveBytes(estimateLookupSize(len(suspects))); err != nil {
-			return nil, err
-		}
-		ctx, cancel := context.WithTimeout(c.request.Context(), client.CallTimeout)
-		defer cancel()
-		startLookups(ctx, suspects, func(ctx context.Context, p *privatePayout) {
-			_, err := c.signer.GetReceipt(ctx, p.RequestID)
-			p.result = resolveObjection(p.objection, err)
-		}).waitForLookups(len(suspects) < len(requests))
+	if err := c.reserveChecks(payouts); err != nil {
+		return nil, err
 	}
-	sendable := make([]client.Request, 0, len(requests))
-	for position := range results {
-		if results[position].Err != nil {
-			continue
-		}
-		request := &requests[0]
-		requests = requests[1:]
-		if request.objection != nil {
-			results[position], suspects = suspects[0].result, suspects[1:]
-		}
-		if results[position].Err == nil {
-			sendable = append(sendable, request.Request)
-		}
+	if err := c.signPayouts(payouts, nil); err != nil {
+		return nil, err
 	}
-	return sendable, nil
+	return listResults(payouts), nil
+}
+
+func (c *call) signMessage(request messageRequest) (*receipt.Receipt, error) {
+	if request.objection == nil {
+		return c.signer.Sign(c.request.Context(), request.Request)
+	}
+	results, err := c.signMessages([]messageRequest{request})
+	if err != nil {
+		return nil, err
+	}
+	return results[0].Unpack()
 }

@@ -1,14 +1,20 @@
 package gateway
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/suite"
 )
 
 func buildPublicMessage(requestID string) []byte {
@@ -60,5 +66,64 @@ func TestMessageRoutesRefuseNewPayoutWithMissingID(t *testing.T) {
 		if response := s.postBody("/v1/sign", formatMessageRequest("logged-None", "")); response.status != expectedStatus {
 			t.Errorf("after a lookup with %s, the status is %d, expected %d", lookupCode, response.status, expectedStatus)
 		}
+	}
+}
+
+// stalledSigner answers each request at its deadline, as the SDK does without a quorum. A lookup takes archiveDelay.
+type stalledSigner struct{ archiveSigner }
+
+func (s *stalledSigner) SignBatch(ctx context.Context, requests []client.Request) ([]client.Result, error) {
+	_ = wait.SleepFor(ctx, client.CallTimeout)
+	return slices.Repeat([]client.Result{{Err: client.Errorf(client.CodeUnavailable, "no quorum")}}, len(requests)), nil
+}
+
+func (s *stalledSigner) Sign(ctx context.Context, request client.Request) (*receipt.Receipt, error) {
+	results, _ := s.SignBatch(ctx, []client.Request{request})
+	return results[0].Unpack()
+}
+
+func TestLookupOfASuspectIDSharesTheCallTimeout(t *testing.T) {
+	suspect := formatMessageRequest("old-None", "")
+	for name, c := range map[string]struct{ path, body string }{
+		"single request": {"/v1/sign", suspect},
+		"alone":          {"/v1/sign-batch", wrapBatch(suspect)},
+		"mixed batch":    {"/v1/sign-batch", wrapBatch(formatMessageRequest("payout-1", ""), suspect)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			suite.IsolatePools(t)
+			synctest.Test(t, func(t *testing.T) {
+				signer := &stalledSigner{archiveSigner{logSigner{messages: map[string][]byte{"old-None": buildPublicMessage("old-None")}}, client.CallTimeout / 2}}
+				startedAt := time.Now()
+				response := serveBody(newPayoutHandler(signer), c.path, c.body)
+				if duration := time.Since(startedAt); duration > client.CallTimeout || !strings.Contains(string(response.body), "no quorum") {
+					t.Errorf("the body is %s after %s, expected the signer's error within %s", response.body, duration, client.CallTimeout)
+				}
+			})
+		})
+	}
+}
+
+// orderSigner records the IDs of the requests that it gets.
+type orderSigner struct {
+	logSigner
+	requestIDs []string
+}
+
+func (s *orderSigner) SignBatch(ctx context.Context, requests []client.Request) ([]client.Result, error) {
+	for _, request := range requests {
+		s.requestIDs = append(s.requestIDs, request.RequestID)
+	}
+	return s.logSigner.SignBatch(ctx, requests)
+}
+
+func TestReplacementDoesNotOvertakeAFirstPayoutThatWaitsForALookup(t *testing.T) {
+	replacement := assert.RequireValue(receipt.ParsePayout(buildPublicMessage("b")))
+	replacement.Replaces = "a-None"
+	signer := &orderSigner{logSigner: logSigner{messages: map[string][]byte{}}}
+	body := wrapBatch(formatMessageRequest("a-None", ""), formatMessageRequest("a-None", `"accept_values":["a-None"],`),
+		formatRequest("b", "key-0", assert.RequireValue(replacement.BuildMessage())))
+	codes := serveBody(newPayoutHandler(signer), "/v1/sign-batch", body).listCodes()
+	if codes != "invalid_request ok ok" || !slices.Equal(signer.requestIDs, []string{"a-None", "b"}) {
+		t.Errorf("the codes are %s and the signer got %q, expected the second payout and then its replacement", codes, signer.requestIDs)
 	}
 }
