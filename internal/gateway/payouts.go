@@ -35,6 +35,8 @@ type privatePayout struct {
 	inquiry *inquiry
 	// isChecked is set by checkPayout.
 	isChecked bool
+	// isDeferred is set by deferRefusals.
+	isDeferred bool
 	// isArchived means that the ID conflicts with a message that no party supplies.
 	isArchived bool
 	// first is the receipt of the payout in replaces, or why this call cannot know it. It has neither field before a lookup.
@@ -164,6 +166,7 @@ func (c *call) signPayouts(payouts []*privatePayout, secrets []config.BlindingSe
 			}
 		}
 		checks.waitForLookups(hasSent)
+		deferRefusals(payouts, unchecked)
 	}
 	for _, finishResolution := range finishResolutions {
 		finishResolution()
@@ -185,7 +188,9 @@ func selectPayoutRound(payouts []*privatePayout) (ready, unchecked []*privatePay
 		case state == idUndecided:
 			p.result.Err = errEarlierUndecided
 		case p.needsLookup():
-			unchecked = append(unchecked, p)
+			if !p.isDeferred || state != idAwaited {
+				unchecked = append(unchecked, p)
+			}
 			order.raiseState(p.RequestID, idAwaited)
 		case p.precedingID != "" && order.getState(p.precedingID) == idAwaited:
 			order.raiseState(p.RequestID, idAwaited)
@@ -204,8 +209,12 @@ func selectPayoutRound(payouts []*privatePayout) (ready, unchecked []*privatePay
 	for _, p := range ready {
 		isReady[p.RequestID] = true
 	}
+	followsFirst := map[*privatePayout]bool{}
 	for _, p := range payouts {
 		if p.isUnanswered() {
+			if isUnanswered[p.replacesID] {
+				followsFirst[p] = true
+			}
 			isUnanswered[p.RequestID] = true
 		} else if results[p.RequestID].Receipt == nil && (p.result.Err == nil || p.result.Err.IsRetryable()) {
 			results[p.RequestID] = p.result
@@ -218,9 +227,28 @@ func selectPayoutRound(payouts []*privatePayout) (ready, unchecked []*privatePay
 		return !isReady[p.RequestID] && (p.first.Receipt != nil || !isUnanswered[p.replacesID])
 	})
 	if len(ready)+len(independent) == 0 {
-		return nil, unchecked // They wait for each other.
+		// They wait for each other, so each now waits only for those before it, as in separate calls.
+		return nil, selectPayouts(unchecked, func(p *privatePayout) bool { return !followsFirst[p] })
 	}
 	return ready, independent
+}
+
+// deferRefusals withdraws the refusal of each of checked whose ID an earlier one of payouts may yet log. It is checked again after that one's result.
+// Payouts with one ID are still checked together, so that those without an objection share a round. checked must have the order of payouts.
+func deferRefusals(payouts, checked []*privatePayout) {
+	isUnanswered := map[string]bool{}
+	for i := 0; len(checked) > 0; i++ {
+		p := payouts[i]
+		if p == checked[0] {
+			checked = checked[1:]
+			if p.result.Err != nil && p.result.Err.Code == client.CodeInvalidRequest && isUnanswered[p.RequestID] && !p.isDeferred {
+				p.result, p.isChecked, p.isDeferred = client.Result{}, false, true
+			}
+		}
+		if p.isUnanswered() {
+			isUnanswered[p.RequestID] = true
+		}
+	}
 }
 
 // checkPayout refuses a payout that no bank could pay, before it uses up its request ID. A logged

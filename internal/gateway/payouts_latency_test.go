@@ -51,6 +51,7 @@ func TestMixedBatchKeepsPromisedLatency(t *testing.T) {
 		"replacements conflict":         {[]string{replacement, formatReplacement("b", "other", bank)}, "ok request_id_conflict"},
 		"logged replacement is invalid": {[]string{formatReplacement("other", "logged", "OTHRDEFF")}, "request_id_conflict"},
 		"invalid replacement":           {[]string{formatPayout("a"), formatReplacement("b", "a", "OTHRDEFF"), replacement}, "ok invalid_request ok"},
+		"repeated replacement":          {[]string{replacement, replacement}, "ok ok"},
 		"expired conflict":              {[]string{formatExpired("logged", bank), replacement}, "request_id_conflict ok"},
 		"expired repetition":            {[]string{formatPayout("a"), formatExpired("a", bank)}, "ok request_id_conflict"},
 	} {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -63,10 +64,43 @@ func TestReplacementIsCheckedOnlyAgainstALoggedPayout(t *testing.T) {
 		// The parties would accept it if another call logged the first payout after the lookup.
 		"first payout is not logged": {[]string{formatReplacement("b", "a", "OTHRDEFF"), formatPayout("b")}, "invalid_request ok"},
 		"cycle":                      {[]string{formatReplacement("a", "b", "BANKDEFF"), formatReplacement("b", "a", "BANKDEFF")}, "invalid_request invalid_request"},
-		"replacement keeps its ID":   {[]string{formatPayout("a"), formatReplacement("b", "a", "BANKDEFF"), formatPayout("b")}, "ok ok request_id_conflict"},
+		"first payout follows a cycle": {
+			[]string{formatReplacement("a", "b", "BANKDEFF"), formatReplacement("b", "a", "BANKDEFF"), formatPayout("a"), formatReplacement("c", "a", "BANKDEFF")},
+			"invalid_request ok ok ok",
+		},
+		"replacement keeps its ID": {[]string{formatPayout("a"), formatReplacement("b", "a", "BANKDEFF"), formatPayout("b")}, "ok ok request_id_conflict"},
 	} {
 		if codes := servePayouts(newPayoutHandler(&logSigner{messages: map[string][]byte{}}, firstSecret), c.payouts...); codes != c.expectedCodes {
 			t.Errorf("%s: codes are %s, expected %s", name, codes, c.expectedCodes)
+		}
+	}
+}
+
+func TestBatchGivesTheResultsOfSingleCalls(t *testing.T) {
+	const batchCount, maxBatchSize = 2000, 6
+	random, requestIDs := rand.New(rand.NewPCG(1, 2)), []string{"a", "b", "c", "logged"}
+	for range batchCount {
+		var payouts []string
+		isReplaced := map[string]bool{}
+		for range 1 + random.IntN(maxBatchSize) {
+			requestID, firstID := requestIDs[random.IntN(len(requestIDs))], requestIDs[random.IntN(len(requestIDs))]
+			members := []string{`"reference": ""`, `"pay_by": "2020-01-01"`, `"replaces": "` + firstID + `"`}[random.IntN(3)]
+			if isReplaced[requestID] && !strings.Contains(members, "pay_by") {
+				continue // Only a batch lets a replacement precede its first payout.
+			}
+			isReplaced[firstID] = isReplaced[firstID] || strings.Contains(members, "replaces")
+			payee := []string{`"A"`, `"Null"`, `"Null", "accept_values": ["Null"]`}[random.IntN(3)]
+			payouts = append(payouts, formatPayout(requestID, `"reference": ""`, members, `"Jos\u00e9"`, payee))
+		}
+		batched, single := newPayoutHandler(&logSigner{messages: map[string][]byte{}}, firstSecret), newPayoutHandler(&logSigner{messages: map[string][]byte{}}, firstSecret)
+		servePayouts(batched, formatPayout("logged"))
+		servePayouts(single, formatPayout("logged"))
+		var expected []string
+		for _, payout := range payouts {
+			expected = append(expected, servePayouts(single, payout))
+		}
+		if codes := servePayouts(batched, payouts...); codes != strings.Join(expected, " ") {
+			t.Fatalf("the codes are %s, expected %s for\n%s", codes, expected, strings.Join(payouts, "\n"))
 		}
 	}
 }

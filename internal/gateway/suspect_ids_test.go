@@ -127,3 +127,15 @@ func TestReplacementDoesNotOvertakeAFirstPayoutThatWaitsForALookup(t *testing.T)
 		t.Errorf("the codes are %s and the signer got %q, expected the second payout and then its replacement", codes, signer.requestIDs)
 	}
 }
+
+func TestObjectionDoesNotRefuseAPayoutThatItsBatchHasLogged(t *testing.T) {
+	handler := newPayoutHandler(&logSigner{messages: map[string][]byte{}}, firstSecret)
+	body := wrapBatch(formatMessageRequest("a-None", `"accept_values":["a-None"],`), formatMessageRequest("a-None", ""))
+	if codes := serveBody(handler, "/v1/sign-batch", body).listCodes(); codes != "ok ok" {
+		t.Errorf("the codes of /v1/sign-batch are %s, expected two receipts", codes)
+	}
+	suspect := formatPayout("b", `"reference": ""`, `"replaces": "a"`, `Jos\u00e9`, "Null")
+	if codes := servePayouts(handler, formatPayout("a"), suspect, `{"accept_values":["Null"],`+suspect[1:], suspect); codes != "ok invalid_request ok ok" {
+		t.Errorf("the codes of /v1/payouts are %s, expected a refusal only before the replacement is logged", codes)
+	}
+}
