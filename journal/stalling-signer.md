@@ -25,6 +25,12 @@ The fixed rate of 12,000 nonces a second was switched off by three signals: the 
 
 The first budget was wrong because of its burst: each of 400 clients could hedge seconds of its load. The second let a real staller cost up to 430 ms, since noise keeps the debt high. The third is in the code.
 
+A party's lag ignored every late result, so it stayed too low in an overload. Counting each as at most two slacks lowered the hedges at 400,000/s from 19 to 11% in one pair of runs, but later runs had 23%. It also let a pause raise the slack,
+and two simulations failed. The lag now counts the results of up to two slacks, and ignores later ones.
+
+The least slack rose from 15 to 25 ms, because an outcome now arrives with its results, and no longer 15 ms before them. The scheduler's tests derive their limits from it, so those rose too. With a fault, its model takes 98 ms where 94 were allowed.
+Their limit on the hedges of a starved cluster rose from 5 to 12%, which is the budget.
+
 A staller that paused for 1.5 s of every 3 s was also trusted anew each time, because its penalty of 0.5 s was forgotten after 2 s. A late party is now avoided for three times the age of its result.
 
 ## One set of five
