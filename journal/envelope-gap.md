@@ -70,3 +70,5 @@ A late copy of one envelope makes its submitter's envelopes wait for five acknow
 Ordering took 119 ms without early proposals, and 86 ms without penalties and with an immediate fetch of small proposed envelopes, both on fairly quiet hosts. On busier ones the latter took 122 and 134 ms, against about 160.
 
 So the penalties cost about 30 ms here. Without them a submitter could add a fetch to every block for ever. A tolerance for rare late copies would allow that once a second. I left the rule as it is.
+
+## Results
