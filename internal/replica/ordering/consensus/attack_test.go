@@ -37,6 +37,13 @@ var leaderAttacks = []leaderAttack{
 	{"censors", true, censorEnvelopes},
 }
 
+// presendAttacks send empty blocks before the envelopes that they omit are ready.
+var presendAttacks = []leaderAttack{
+	{"presends a chain with nine gaps", true, presendChainWithGaps(9)},
+	{"presends a chain with two gaps", true, presendChainWithGaps(2)},
+	{"presends 256 blocks", true, presendFullChain},
+}
+
 func keepProposal(_ *simHost, proposal *Proposal) *Proposal { return proposal }
 
 // isVictim reports whether h is one of the victimCount parties that lead after the faulty ones.
@@ -179,7 +186,7 @@ func measureAttack(t *testing.T, attack leaderAttack, setting attackSetting) (p9
 }
 
 func listAttacks() []leaderAttack {
-	return leaderAttacks[:suite.SelectCount(4, uint64(len(leaderAttacks)))]
+	return slices.Concat(leaderAttacks[:suite.SelectCount(4, uint64(len(leaderAttacks)))], presendAttacks)
 }
 
 // One or two slow disks are in no party's sync delay but their own, since the faulty parties state fast ones.

@@ -129,6 +129,9 @@ func (c *Core) notarizeProposals(view uint64, parentDigest protocol.Digest) {
 			return
 		}
 		isParentAccepted = isParentAccepted && verdict != protocol.BlockPending
+		if t := &c.term; isParentAccepted && view > t.acceptedView {
+			t.acceptedView, t.acceptedAt, t.receivedAt = view, c.now, max(t.receivedAt, r.proposedAt)
+		}
 		isParentVoted = isParentVoted && verdict == protocol.BlockValid && c.castNotarize(r)
 		if isParentAccepted && !isParentVoted {
 			c.term.accepted = r.proposal

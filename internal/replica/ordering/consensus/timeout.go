@@ -102,7 +102,12 @@ func (c *Core) getStepTimeout(step time.Duration) time.Duration {
 	// A claim may be false. So it does not add to a raised margin, and gains at most 2.25 fsyncs of 200 ms
 	// for the notarization and 3.75 for the finalization.
 	claimedTime := min(c.computeDiskTime(step, t.claimedSyncDelay), (2*step-1)*maxClaimedSyncDelay/2)
-	return step*t.getDelay() + max(c.computeDiskTime(step, t.getSyncDelay())+c.getMargin(), claimedTime+c.getLeastMargin())
+	return max(c.getVerifiedTimeout(step), step*t.getDelay()+claimedTime+c.getLeastMargin())
+}
+
+// getVerifiedTimeout returns the timeout of step without claimedSyncDelay. Two faulty parties cannot raise it.
+func (c *Core) getVerifiedTimeout(step time.Duration) time.Duration {
+	return step*c.timing.getDelay() + c.computeDiskTime(step, c.timing.getSyncDelay()) + c.getMargin()
 }
 
 // computeDiskTime returns the time that syncDelay adds to step.
@@ -189,8 +194,12 @@ func (c *Core) isProposalLate(start instant) bool {
 	if !c.hasReached(max(readyAt, start) + timeout) {
 		return false
 	}
-	// A full pipeline is no excuse if its last block could have had the envelope.
-	if r := c.rounds[headView]; r != nil && r.proposal != nil && r.proposedAt >= readyAt+timeout && !isLarge(r.proposal.block) {
+	// A full pipeline is no excuse if the block that arrived last could have had the envelope.
+	if r := c.rounds[headView]; r != nil && r.proposal != nil && c.term.receivedAt >= readyAt+timeout && !isLarge(r.proposal.block) {
+		return true
+	}
+	// A claim explains only a pipeline that is stalled, not one that advances without the envelope.
+	if c.term.acceptedAt >= max(readyAt, start)+c.getVerifiedTimeout(stepNotarization) {
 		return true
 	}
 	// A leader of an earlier release can fill its pipeline while its position is as low as the last finalization.
@@ -201,9 +210,10 @@ func (c *Core) isProposalLate(start instant) bool {
 }
 
 // recordFullPipeline is called just before the position rises. The leader can use the new room only from now on.
+// A proposal above a missing or pending block fills no pipeline.
 func (c *Core) recordFullPipeline() {
 	lastView := c.certifiedView + c.limits.pipelineDepth
-	if r := c.rounds[lastView]; r != nil && (r.proposal != nil || r.notarize.received.Contains(c.self)) {
+	if r := c.rounds[lastView]; r != nil && (c.term.acceptedView >= lastView || r.notarize.received.Contains(c.self)) {
 		c.term.fullAt = c.now
 	}
 }
