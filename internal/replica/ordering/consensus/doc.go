@@ -29,8 +29,8 @@
 // not vote while a finalization is due. After an outage, it suspects a leader that was silent for
 // minAbsence as soon as four peers vote again.
 //
-// A full pipeline postpones the deadline of the proposal, unless its last block is small and omits an
-// envelope that was already overdue.
+// A full pipeline postpones the deadline of the proposal, unless the party accepts a small block
+// that omits an envelope which is already overdue. The time of that block's arrival does not matter.
 //
 // A network delay is half the round trip to the fourth-fastest peer, which two faulty parties
 // cannot move outside the range of the honest peers. Each peer's round trip is the median of five
@@ -69,7 +69,8 @@
 // From block version 6 on, a party that grants that time relays the proposals, so that no leader can
 // use it. The timeouts then also follow the highest statement of a single party, because a quorum
 // needs one slow disk if two faulty parties state fast ones and do not vote. Such a claim may be
-// false, so maxClaimedSyncDelay bounds it. relay.go has the rules.
+// false, so maxClaimedSyncDelay bounds it, and it does not extend the notarization's timeout for a
+// chain that grows without the envelope. relay.go and timeout.go have the rules.
 //
 // # Faulty submitters
 //

@@ -155,9 +155,32 @@ func TestThreeSlowDisksEndNoTerm(t *testing.T) {
 	}
 }
 
+// timeoutGetter returns the highest timeout of a finalization among hosts.
+type timeoutGetter func(hosts []*simHost) time.Duration
+
+func getHighestVerifiedTimeout(hosts []*simHost) (timeout time.Duration) {
+	for _, h := range hosts {
+		timeout = max(timeout, h.core.getVerifiedTimeout(stepFinalization))
+	}
+	return timeout
+}
+
+// runWithBothTimeoutRules runs check with blocks of version 4 and of the newest version. There a claim raises the
+// timeout of a chain that is accepted or stalled by design, so check gets only the timeout that excludes claims.
+func runWithBothTimeoutRules(t *testing.T, check func(*testing.T, *simulation, timeoutGetter)) {
+	t.Helper()
+	t.Run("version 4", func(t *testing.T) { check(t, startCluster(t, 30*time.Millisecond), getHighestLeaderTimeout) })
+	t.Run("newest version", func(t *testing.T) {
+		check(t, startAttributableCluster(t, 30*time.Millisecond, 1), getHighestVerifiedTimeout)
+	})
+}
+
 func TestTwoFaultyPartiesCannotRaiseSyncDelay(t *testing.T) {
 	t.Parallel()
-	s := startCluster(t, 30*time.Millisecond)
+	runWithBothTimeoutRules(t, checkFalseSyncDelays)
+}
+
+func checkFalseSyncDelays(t *testing.T, s *simulation, getTimeout timeoutGetter) {
 	honest := s.hosts[protocol.MaxFaulty:]
 	s.intercept = func(from, to *simHost, data []byte) bool {
 		if data[1] != typeProbe || slices.Contains(honest, from) {
@@ -171,7 +194,7 @@ func TestTwoFaultyPartiesCannotRaiseSyncDelay(t *testing.T) {
 	for range 200 {
 		s.submitEnvelope(0)
 		s.runFor(10 * time.Millisecond)
-		if timeout := getHighestLeaderTimeout(honest); timeout > 100*time.Millisecond {
+		if timeout := getTimeout(honest); timeout > 100*time.Millisecond {
 			t.Fatalf("the leader timeout is %s, expected three delays of 15 ms and a margin of %s", timeout, timeoutMargin)
 		}
 	}
@@ -244,8 +267,11 @@ func TestUnsignedProposalIsNoVote(t *testing.T) {
 // A retransmission or a busy host silences an honest peer for 45 ms. The two liars cast no vote, so that delays the quorum.
 func TestTwoFaultyPartiesCannotRaiseSyncDelayAboveAnHonestSilence(t *testing.T) {
 	t.Parallel()
+	runWithBothTimeoutRules(t, checkFalseSyncDelaysBesideSilence)
+}
+
+func checkFalseSyncDelaysBesideSilence(t *testing.T, s *simulation, getTimeout timeoutGetter) {
 	const pauseDuration = 45 * time.Millisecond
-	s := startCluster(t, 30*time.Millisecond)
 	leader, term := getLeaders(s)[0], s.checker.counts.terms
 	faulty, paused := []*simHost{getLaterHost(leader, 3), getLaterHost(leader, 4)}, getLaterHost(leader, 5)
 	s.intercept = func(from, to *simHost, data []byte) bool {
@@ -259,7 +285,7 @@ func TestTwoFaultyPartiesCannotRaiseSyncDelayAboveAnHonestSilence(t *testing.T) 
 	var highestTimeout time.Duration
 	for delay := time.Duration(0); delay < 4*time.Second; delay += 5 * time.Millisecond {
 		s.scheduleAction(delay, func() {
-			highestTimeout = max(highestTimeout, leader.core.GetStatus().LeaderTimeout)
+			highestTimeout = max(highestTimeout, getTimeout([]*simHost{leader}))
 			for _, h := range faulty {
 				h.runAction(func() { h.core.sendProbe(h.core.others) })
 			}

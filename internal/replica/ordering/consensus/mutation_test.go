@@ -97,6 +97,7 @@ var rareMutations = map[string]mutation{
 	"TestLeaderAttacksBesideSlowDisksKeepPromisedLatency":      {"NoRelay", "pipeline.go", "c.relayProposals()", ""},
 	"TestFullPipelinesBesideSlowDisksKeepPromisedLatency":      {"FullPipelineExcusesCensor", "timeout.go", "!isLarge(r.proposal.block)", "false"},
 	"TestLeaderHasAWholeTimeoutOnceItsPipelineHasRoom":         {"RoomIsDueAtOnce", "round.go", "c.recordFullPipeline()", ""},
+	"TestClaimDoesNotExcuseLargeBlocksThatOmitAnEnvelope":      {"ClaimExcusesLargeBlocks", "timeout.go", "+c.getVerifiedTimeout(stepNotarization)", "+c.getStepTimeout(stepNotarization)"},
 	"TestVoterLimitsBlockRate":                                 {"NoVoterPacing", "prepared.go", " || !c.admitNotarize()", ""},
 	"TestReportsFromDifferentTimesDoNotAddUp":                  {"ReportsAddUpOverTime", "recovery.go", "c.countConcurrentReports(report.Sequence)", "c.countReporters()"},
 	"TestFourReportsDoNotBoundEarlierVotes":                    {"RejoinWithFourReports", "recovery.go", "rejoinReportCount = protocol.Quorum\n", "rejoinReportCount = protocol.Quorum - 1\n"},

@@ -129,8 +129,8 @@ func (c *Core) notarizeProposals(view uint64, parentDigest protocol.Digest) {
 			return
 		}
 		isParentAccepted = isParentAccepted && verdict != protocol.BlockPending
-		if t := &c.term; isParentAccepted && view > t.acceptedView {
-			t.acceptedView, t.acceptedAt, t.receivedAt = view, c.now, max(t.receivedAt, r.proposedAt)
+		if isParentAccepted && view > c.term.acceptedView {
+			c.term.acceptedView, c.term.acceptedAt = view, c.now
 		}
 		isParentVoted = isParentVoted && verdict == protocol.BlockValid && c.castNotarize(r)
 		if isParentAccepted && !isParentVoted {

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
@@ -82,4 +83,57 @@ func presendChainWithGaps(releaseCount int) func(*simulation, []*simHost) propos
 			}
 		})
 	}
+}
+
+// The faulty parties vote only to the leader, so its pipeline is ahead of that of the voters, which wait for slow disks.
+func TestHonestLeaderAheadOfItsVotersKeepsItsTerm(t *testing.T) {
+	t.Parallel()
+	s := startAttributableCluster(t, 30*time.Millisecond, 1)
+	leader, term := getLeaders(s)[0], s.checker.counts.terms
+	slowDisks([]*simHost{getLaterHost(leader, 1), getLaterHost(leader, 2)}, 200*time.Millisecond)
+	measureLatencies(t, s, time.Second)
+	faulty := []*simHost{getLaterHost(leader, 5), getLaterHost(leader, 6)}
+	s.intercept = func(from, to *simHost, data []byte) bool {
+		if !slices.Contains(faulty, from) {
+			return true
+		}
+		probe, isProbe := mustParse(data).(*Probe)
+		if isProbe {
+			probe.TargetTerm = GetTerm(s.checker.highestView) + 1
+			s.deliverLate(from, to, probe.Marshal(), 0)
+		}
+		return !isProbe && to == leader
+	}
+	if measureLatencies(t, s, 2*time.Second); s.checker.counts.terms != term {
+		t.Errorf("the term is %d, expected %d", s.checker.counts.terms, term)
+	}
+}
+
+// Large blocks may be parts of a backlog. All arrive before the envelope is ready, and keep the pipeline full.
+func TestClaimDoesNotExcuseLargeBlocksThatOmitAnEnvelope(t *testing.T) {
+	f, block := newAttributableFixture(t)
+	var chain []*protocol.Block
+	for ; len(chain) < 3*protocol.PipelineDepth; block = f.makeAttributableBlock(block.View+1, block) {
+		ref := makeEnvelopeRef(len(chain))
+		ref.Size = minLargeBlockBytes
+		block.Envelopes = []protocol.EnvelopeRef{ref}
+		chain = append(chain, block)
+		f.receiveMessage(1, attestBlock(1, block))
+	}
+	f.waitingSince = f.now
+	for index, block := range chain[:12] {
+		f.now = f.now.Add(10 * time.Millisecond)
+		for peer := protocol.PartyID(1); peer <= protocol.PartyCount; peer++ {
+			probe := &Probe{TimestampUS: uint64(f.now.UnixMicro()), Voting: true}
+			if peer == 1 {
+				probe.EchoesUS[0] = uint64(time.Second.Microseconds())
+			}
+			f.receiveMessage(peer, probe)
+		}
+		f.receiveMessage(1, makeCertificate(makeSubject(Notarize, block)))
+		if index == 2 {
+			f.expectTarget(0)
+		}
+	}
+	f.expectTarget(2)
 }

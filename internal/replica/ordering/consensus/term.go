@@ -22,9 +22,8 @@ type termState struct {
 	// accepted is the last proposal whose vote waits only for this party's disk or rate limit, or nil.
 	accepted *heldBlock
 	// acceptedView is the highest view whose proposal this party has accepted, which it did at acceptedAt.
-	// receivedAt is when the last missing block of the chain up to that view arrived.
-	acceptedView           uint64
-	acceptedAt, receivedAt instant
+	acceptedView uint64
+	acceptedAt   instant
 	// firstParents are the blocks that the known nullifications allow as the
 	// parent of slot 1.
 	firstParents []protocol.Digest

@@ -194,11 +194,12 @@ func (c *Core) isProposalLate(start instant) bool {
 	if !c.hasReached(max(readyAt, start) + timeout) {
 		return false
 	}
-	// A full pipeline is no excuse if the block that arrived last could have had the envelope.
-	if r := c.rounds[headView]; r != nil && r.proposal != nil && c.term.receivedAt >= readyAt+timeout && !isLarge(r.proposal.block) {
+	// A full pipeline is no excuse if its last block entered it when the envelope was overdue. The block's
+	// arrival does not count, since a leader can send it in advance, above a gap or beyond the pipeline.
+	if r := c.rounds[headView]; r != nil && r.proposal != nil && c.term.acceptedAt >= readyAt+timeout && !isLarge(r.proposal.block) {
 		return true
 	}
-	// A claim explains only a pipeline that is stalled, not one that advances without the envelope.
+	// A claim explains only a stalled pipeline, not one that advances with large blocks but without the envelope.
 	if c.term.acceptedAt >= max(readyAt, start)+c.getVerifiedTimeout(stepNotarization) {
 		return true
 	}
