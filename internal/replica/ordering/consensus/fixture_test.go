@@ -63,7 +63,7 @@ func (f *fixture) CheckPayload([]*protocol.Block, *protocol.Block, protocol.Part
 	return f.verdict
 }
 func (f *fixture) GetWaitingSince(excluded []*protocol.Block) (time.Time, bool) {
-	isIncluded := slices.ContainsFunc(excluded, func(block *protocol.Block) bool { return len(block.Envelopes) > 0 })
+	isIncluded := slices.ContainsFunc(excluded, func(block *protocol.Block) bool { return len(block.Envelopes) > 0 && !isLarge(block) })
 	return f.waitingSince, !f.waitingSince.IsZero() && !isIncluded
 }
 

@@ -123,8 +123,8 @@ func TestClaimDoesNotExcuseLargeBlocksThatOmitAnEnvelope(t *testing.T) {
 	f.waitingSince = f.now
 	for index, block := range chain[:12] {
 		f.now = f.now.Add(10 * time.Millisecond)
-		for peer := protocol.PartyID(1); peer <= protocol.PartyCount; peer++ {
-			probe := &Probe{TimestampUS: uint64(f.now.UnixMicro()), Voting: true}
+		for _, peer := range f.core.others.ListMembers() {
+			probe := &Probe{TimestampUS: 1, Voting: true}
 			if peer == 1 {
 				probe.EchoesUS[0] = uint64(time.Second.Microseconds())
 			}
