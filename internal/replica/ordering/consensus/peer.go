@@ -107,7 +107,7 @@ func (c *Core) probePeers() {
 	}
 	if c.hasVotingQuorum() {
 		silentSince := c.broadcastAt
-		if !c.payloads.HasPendingEnvelope() {
+		if !c.payloads.HasPendingEnvelope() && !c.isClaimNeeded() {
 			silentSince = max(silentSince, c.timing.dueAt)
 		}
 		sendAt = min(sendAt, silentSince+keepaliveInterval)

@@ -95,6 +95,12 @@ func (c *Core) getActiveClaim() time.Duration {
 	return t.claimedSyncDelay
 }
 
+// isClaimNeeded reports whether the peers may be waiting for this party's slow vote log. It can already
+// hold a finalization with its own unsent vote, but they drop its claim if it falls silent.
+func (c *Core) isClaimNeeded() bool {
+	return c.hasAttributableProposals() && len(c.durability.pending) > 0 && c.timing.ownSyncDelay >= minRelaySyncDelay
+}
+
 // relayProposals sends each unfinalized proposal of the term to all peers once, if disks are slow.
 func (c *Core) relayProposals() {
 	if max(c.timing.getSyncDelay(), c.getActiveClaim()) < minRelaySyncDelay {
