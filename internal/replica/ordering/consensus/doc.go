@@ -29,7 +29,7 @@
 // not vote while a finalization is due. After an outage, it suspects a leader that was silent for
 // minAbsence as soon as four peers vote again.
 //
-// A full pipeline postpones the deadline of the proposal, unless the party accepts a small block
+// A full pipeline postpones the deadline of the proposal, unless a small block enters it
 // that omits an envelope which is already overdue. The time of that block's arrival does not matter.
 //
 // A network delay is half the round trip to the fourth-fastest peer, which two faulty parties

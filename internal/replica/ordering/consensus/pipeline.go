@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -123,14 +124,15 @@ func (c *Core) notarizeProposals(view uint64, parentDigest protocol.Digest) {
 		if !ok {
 			return
 		}
+		r.checkedAt = cmp.Or(r.checkedAt, c.now)
 		verdict := c.checkProposal(r.proposal.block, parent.block, ancestors)
 		if verdict == protocol.BlockInvalid {
 			c.term.hasInvalidProposal = true
 			return
 		}
 		isParentAccepted = isParentAccepted && verdict != protocol.BlockPending
-		if isParentAccepted && view > c.term.acceptedView {
-			c.term.acceptedView, c.term.acceptedAt = view, c.now
+		if isParentAccepted {
+			c.term.acceptedView = max(c.term.acceptedView, view)
 		}
 		isParentVoted = isParentVoted && verdict == protocol.BlockValid && c.castNotarize(r)
 		if isParentAccepted && !isParentVoted {

@@ -20,6 +20,8 @@ type round struct {
 	// proposal is the leader's first one.
 	proposal   *heldBlock
 	proposedAt instant
+	// checkedAt is when proposal was first in the pipeline with all its ancestors, or zero.
+	checkedAt instant
 	// evidence is the first proposal whose signature this party has verified, or nil. It is for evidenceDigest.
 	evidence       *Proposal
 	evidenceDigest protocol.Digest

@@ -21,9 +21,8 @@ type termState struct {
 	announcedAt      instant
 	// accepted is the last proposal whose vote waits only for this party's disk or rate limit, or nil.
 	accepted *heldBlock
-	// acceptedView is the highest view whose proposal this party has accepted, which it did at acceptedAt.
+	// acceptedView is the highest view whose proposal this party has accepted.
 	acceptedView uint64
-	acceptedAt   instant
 	// firstParents are the blocks that the known nullifications allow as the
 	// parent of slot 1.
 	firstParents []protocol.Digest

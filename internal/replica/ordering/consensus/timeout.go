@@ -196,12 +196,15 @@ func (c *Core) isProposalLate(start instant) bool {
 	}
 	// A full pipeline is no excuse if its last block entered it when the envelope was overdue. The block's
 	// arrival does not count, since a leader can send it in advance, above a gap or beyond the pipeline.
-	if r := c.rounds[headView]; r != nil && r.proposal != nil && c.term.acceptedAt >= readyAt+timeout && !isLarge(r.proposal.block) {
-		return true
-	}
-	// A claim explains only a stalled pipeline, not one that advances with large blocks but without the envelope.
-	if c.term.acceptedAt >= max(readyAt, start)+c.getVerifiedTimeout(stepNotarization) {
-		return true
+	if r := c.rounds[headView]; r != nil && r.checkedAt != 0 {
+		overdueAt := readyAt + timeout
+		if isLarge(r.proposal.block) {
+			// A backlog gets the time of a notarization, but no claim extends that while the pipeline advances.
+			overdueAt = max(readyAt, start) + c.getVerifiedTimeout(stepNotarization)
+		}
+		if r.checkedAt >= overdueAt {
+			return true
+		}
 	}
 	// A leader of an earlier release can fill its pipeline while its position is as low as the last finalization.
 	if !c.hasAttributableProposals() {
