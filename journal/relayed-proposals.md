@@ -82,5 +82,6 @@ Only a `nullify` vote that needs no fsync would remove that, and it would change
 
 - The leader makes one more signature for each block, and each voter verifies 9 instead of 8. The number of messages is unchanged on fast disks.
 - A party that relays sends six more messages for each block, which replace its keepalives.
-- Under version 6, one faulty party can raise the timeout of the finalization by 750 ms, which it could not before. The two tests that forbid any such rise still pass, but only because they use version 4.
+- Under version 6, one faulty party can raise the timeout of the finalization by 750 ms, which it could not before. The two tests that forbid any such rise passed only because they used version 4.
+  The claim also [extended the time of a censor](bugs/false-disk-claim-extends-censorship.md) that sent its blocks in advance, which is fixed.
   With fast disks and false claims, the worst attack took 296 ms against 262 ms. `TestFalseClaimsOfSlowDisksGainFaultyLeadersLittle` and `TestFalseClaimsOfSlowDisksRaiseTimeoutWithinBound` hold those limits.
