@@ -20,7 +20,10 @@ No voting rule or format changes. Each cell is the worse simulated p99 in ms of 
 | 256 blocks | 721; 287 | 2,235; 1,657 | 2,928; 2,204 |
 
 All figures before, except 721 ms, are from an earlier form of the attack without keepalives. The last column belongs to [an open bug](selective-proposals-beside-slow-disks.md).
-REAL
+
+On real processes the tester's case now gave 467 ms at a round trip of 30 ms. At 80 ms, three runs gave 1,412, 1,539 and 771 ms, against the tester's 831 ms without the false claim.
+Other work shared those cores, with a load average of 138 after the second run. The first had one slow attack among three, with a raised estimate of the round trip. A raised margin would explain both, but I have not shown that.
+In the simulation at 80 ms, these attacks take at most 692 ms, and plain censors with a false claim 687 ms.
 
 The new attacks also showed an honest leader being replaced when the load ended. The one party with a slow disk held the finalization with its own unsent vote and stopped its keepalives, so its peers dropped its claim.
 It now sends keepalives until its vote log is durable.
