@@ -37,7 +37,7 @@ func TestSuccessesReplaceMostCalls(t *testing.T) {
 func TestLateSuccessesReplaceNoCall(t *testing.T) {
 	limiter := NewLimiter()
 	for range 100 {
-		limiter.RecordSuccess(1, maxReplacedLatency+time.Millisecond)
+		limiter.RecordSuccess(1, 1501*time.Millisecond)
 	}
 	if len(limiter.permits) != 0 {
 		t.Errorf("100 late successes give %d permits, expected 0", len(limiter.permits))

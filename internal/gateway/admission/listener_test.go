@@ -59,9 +59,9 @@ func TestOldConnectionsAreClosedOnlyUnderOverload(t *testing.T) {
 		limited, backlog := newTestListener(runnableCount)
 		limited.getQueueTime = func(net.Conn) time.Duration {
 			if len(backlog.peers) <= oldCount {
-				return maxQueueTime + time.Millisecond
+				return 1001 * time.Millisecond
 			}
-			return maxQueueTime
+			return time.Second
 		}
 		assert.RequireValue(limited.Accept())
 		if len(backlog.peers) != closedCount+1 {

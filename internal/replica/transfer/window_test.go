@@ -44,7 +44,7 @@ func TestWindowFillsTheLinkWithABoundedQueue(t *testing.T) {
 			// Two faulty peers report a distance that would allow a long queue.
 			service.peers[1].leastRoundTrip, service.peers[2].leastRoundTrip = maxSample, maxSample
 			utilization, queueDelay := simulateLink(service, link.roundTrip, link.transferTime, link.duration)
-			maxQueueDelay := link.roundTrip + hostDelayMargin + minRangeWindow*link.transferTime
+			maxQueueDelay := link.roundTrip + 100*time.Millisecond + minRangeWindow*link.transferTime
 			if utilization < 0.95 || queueDelay > maxQueueDelay {
 				t.Errorf("%s: the utilization is %.2f with a queue of %s, expected at least 0.95 with at most %s", name, utilization, queueDelay, maxQueueDelay)
 			}
