@@ -36,7 +36,7 @@ It now sends keepalives until its vote log is durable.
   Under version 6 they apply those limits to the timeout without claims. `TestFalseClaimsOfSlowDisksRaiseTimeoutWithinBound` bounds the other.
 
 **Not fixed.** Of 600 schedules of each kind, seed 74 of `TestLivenessBesideSlowDisks` misses its 2 s, and seeds 223, 461 and 585 of `TestLivenessBesideClientsThatIgnoreTheirGrants` their 4 s.
-They fail without this change too, and their cause has not been traced.
+They fail without this change too. The first comes from [false claims beside restarted parties](false-claims-beside-restarted-parties.md), and the others from [a pipeline of one block](flood-through-pipeline-of-one-block.md).
 
 **Test.** `TestFalseClaimsOfSlowDisksGainFaultyLeadersLittle` and `TestLeaderAttacksBesideSlowDisksKeepPromisedLatency` include the three attacks. `TestClaimDoesNotExcuseLargeBlocksThatOmitAnEnvelope` covers large blocks,
 and `TestHonestLeaderAheadOfItsVotersKeepsItsTerm` checks that the stricter rule replaces no honest leader.

@@ -65,3 +65,16 @@ func TestFullMempoolsDelayNoQuietSubmitter(t *testing.T) {
 		}
 	}
 }
+
+// These seeds draw a pipeline of one block and a round trip of about 90 ms.
+func TestFloodThroughPipelineOfOneBlockKeepsLatencyBound(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{223, 461, 585}[:suite.SelectCount(1, 3)] {
+		if _, err := runFloodedScheduleAtFullDepth(seed); err != nil {
+			t.Error(err)
+		}
+		suite.ExpectFailure(t, suite.KnownBug{Name: "flood-through-pipeline-of-one-block"}, func() error {
+			return findLatencyViolation(t, runFloodedSchedule, seed, floodedLatency)
+		})
+	}
+}

@@ -28,6 +28,7 @@ const (
 // the response time: how long it takes until four voting peers have each sent a message, while
 // a finalization is due. A party has four honest peers, which send keepalives whatever the
 // leader and their disks do, so two faulty parties cannot make that time longer than those take.
+// That fails while one of the four does not vote: journal/bugs/false-claims-beside-restarted-parties.md.
 type marginEstimator struct {
 	// margin has decayed until decayedAt.
 	margin    time.Duration

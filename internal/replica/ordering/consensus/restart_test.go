@@ -1,11 +1,13 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/suite"
 )
 
 // returnBound is the time in which a party that was away for a moment must count again.
@@ -223,4 +225,45 @@ func TestPartyIsNotCaughtUpAfterLongPauseUntilItHasStoredCurrentBlock(t *testing
 	if status := paused.core.GetStatus(); !status.CaughtUp || !status.Voting {
 		t.Errorf("status is %+v, expected caught up and voting", status)
 	}
+}
+
+var falseClaimsBesideRestarts = suite.KnownBug{Name: "false-claims-beside-restarted-parties"}
+
+// measureRestartBesideFalseClaims restarts two honest parties, and returns the latency of an envelope that is
+// submitted at that moment. Two others send only probes, which state that they vote with syncDelay.
+func measureRestartBesideFalseClaims(t *testing.T, syncDelay time.Duration) time.Duration {
+	s := startCluster(t, 30*time.Millisecond)
+	faulty := protocol.NewPartySet(1, 2)
+	s.intercept = func(from, to *simHost, data []byte) bool {
+		if faulty.Contains(from.id) && data[1] == typeProbe {
+			probe := mustParse(data).(*Probe)
+			probe.Voting, probe.TargetTerm, probe.EchoesUS[from.id-1] = true, 0, uint64(syncDelay.Microseconds())
+			s.deliverLate(from, to, probe.Marshal(), 0)
+		}
+		return !faulty.Contains(from.id)
+	}
+	restartHosts(s.hosts[5], s.hosts[6])
+	envelope := s.envelopes[s.submitPayouts(0)]
+	if !s.runUntil(recoveryBound, func() bool { return envelope.signedAt != 0 }) {
+		t.Fatalf("the envelope is not signed within %s beside a claim of %s", recoveryBound, syncDelay)
+	}
+	return envelope.signedAt - envelope.submittedAt
+}
+
+func TestRestartsBesideFalseClaimsKeepPromisedLatency(t *testing.T) {
+	t.Parallel()
+	if latency := measureRestartBesideFalseClaims(t, 0); latency >= promisedLatency {
+		t.Errorf("the envelope took %s without a false claim, expected under %s", latency, promisedLatency)
+	}
+	suite.ExpectFailure(t, falseClaimsBesideRestarts, func() error {
+		if latency := measureRestartBesideFalseClaims(t, 2*time.Second); latency >= promisedLatency {
+			return fmt.Errorf("the envelope took %s, the promise is under %s", latency, promisedLatency)
+		}
+		return nil
+	})
+}
+
+func TestMarginRaisedDuringRestartsKeepsPromisedLatency(t *testing.T) {
+	t.Parallel()
+	suite.ExpectFailure(t, falseClaimsBesideRestarts, func() error { return findLatencyViolation(t, runSlowDiskSchedule, 74, promisedLatency) })
 }

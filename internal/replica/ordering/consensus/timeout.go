@@ -105,7 +105,8 @@ func (c *Core) getStepTimeout(step time.Duration) time.Duration {
 	return max(c.getVerifiedTimeout(step), step*t.getDelay()+claimedTime+c.getLeastMargin())
 }
 
-// getVerifiedTimeout returns the timeout of step without claimedSyncDelay. Two faulty parties cannot raise it.
+// getVerifiedTimeout returns the timeout of step without claimedSyncDelay. Two faulty parties cannot raise it
+// while five honest ones vote.
 func (c *Core) getVerifiedTimeout(step time.Duration) time.Duration {
 	return step*c.timing.getDelay() + c.computeDiskTime(step, c.timing.getSyncDelay()) + c.getMargin()
 }
