@@ -18,7 +18,8 @@ Honest leaders are replaced after about four blocks, and each change of term cos
 
 Another depth or commit changes the later random draws, including the faulty parties. So the columns share the network and the limits, but not the events.
 
-At ffb0081c, seeds 240, 246 and 567 also left an envelope unsigned for 30 s, although the parties were voting. Those seeds pass today. They were not traced, so it is not shown that their cause is gone.
+At ffb0081c, seeds 240, 246 and 567 also left an envelope unsigned for 30 s, with depths of 8, 5 and 1. Those were no halts either: all seven full mempools refused the envelope,
+and the simulated client neither follows grants nor sends an envelope again. Why that submitter had no room was not traced. Those seeds pass today.
 
 **Not fixed.** The bound does not fit this depth, which is a limit of the simulation. The test's bound and its draws were left as they are. A fix could pass the simulated depth to the mempool.
 
