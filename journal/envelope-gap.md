@@ -10,13 +10,13 @@ One machine cannot answer these: the parties alone need 56 cores, and the cost o
 ## Method
 
 Seven parties and eight machines of clients have eight virtual cores each, with AVX-512. The links have an RTT of 30 ms, 0.1% loss each way and 1 Gbit/s. Sixteen `custody bench` processes run 25 SDK clients each, with
-`--private --uuids --derived-keys 1000000 --retries 0.01 --conflicts 0.001`. Calls have 20 payouts, or one at 12,000/s. Each run starts from the same data and lasts 14 to 24 s. The p50 is the median of the processes.
+`--private --uuids --derived-keys 1000000 --retries 0.01 --conflicts 0.001`. Calls have 20 payouts, or one at 12,000/s. Each run starts from the same data, with block version 5, and lasts 14 to 38 s. No gateway or monitor runs. The p50 is the median of the processes.
 
 **The hosts decide more than any setting.** They withheld 0 to 69% of a machine's CPU time, changing within a run. The third highest steal time of the parties predicts the latency best, so the tables give it.
 
 ## The rule
 
-The gap was 2.5 ms for each client, up to 450 ms. That is now the longest gap. A party grants three times the smoothed wait of an envelope for its replica's and its signer's processors, and at least a sixth of the longest gap.
+The gap was 2.5 ms for each client, up to 450 ms. That is now the longest gap. A party grants twice the smoothed wait of an envelope for its replica's and its signer's processors, and at least a ninth of the longest gap.
 A saturated client gets the longest gap, and one whose commits are slow half of their time. The limits still cover the longest gap, so that they last until the next ping. A client pings once in five gaps unless its calls wait for credits.
 
 | Load | Factor | Gap, ms | Envelopes/s | p50, ms | Cores of the parties | Third highest steal, % |
@@ -31,7 +31,10 @@ A saturated client gets the longest gap, and one whose commits are slow half of 
 | | 1 | 81 | 4,119 | 259 | 34.9 | 5 |
 | 12,000/s from one client | | 0 | 27 | 140 | 8.1 | 8 |
 
-A shorter gap gives back most of its gain as a longer commit: ordering took 59 ms with one client, 73 ms at 970 envelopes a second, and 114 to 123 ms at 1,800 to 4,100.
+A shorter gap gives back most of its gain as a longer commit: ordering took 59 ms with one client, 73 ms at 970 envelopes a second, and 114 to 123 ms at 1,800 to 4,100. Those runs led me to the factor 3 and a floor of a sixth.
+
+On quieter hosts, and with the signer's batches below, a shorter gap won. At 100,000/s, the factor 2 with a floor of a ninth had a p50 of 273 and 238 ms, against 304 and 286. A lower priority of the signers gained nothing clear:
+247 and 242 ms against 259 and 277, on better hosts, and at 200,000/s it had 920 misses against none.
 
 ## Fewer packets
 
@@ -62,6 +65,8 @@ and small jobs of payouts wait for up to 8 ms, or for their evidence. `Benchmark
 | 3 payouts | 108 | 54 | 27 |
 | 60 payouts | 449 | 318 | 307 |
 
+On separate machines the batches lowered the signers' cores from 6.4 to 4.5 at 12,000/s, although the envelopes rose from 3,561 to 4,105 a second, and from 9.3 to 7.5 at 100,000/s. The p50 went from 221 to 191 ms, and from 252 to 259.
+
 After an invalid package the batch is checked again one job at a time, so a faulty coordinator can at most bring back the earlier cost, plus that of the batch.
 
 ## Penalties of early proposals
@@ -69,6 +74,44 @@ After an invalid package the batch is checked again one job at a time, so a faul
 A late copy of one envelope makes its submitter's envelopes wait for five acknowledgements, for seconds and then for a minute. Among thousands of envelopes a second, each pause of a host produces one, and every party penalized all 16 submitters within a run.
 Ordering took 119 ms without early proposals, and 86 ms without penalties and with an immediate fetch of small proposed envelopes, both on fairly quiet hosts. On busier ones the latter took 122 and 134 ms, against about 160.
 
-So the penalties cost about 30 ms here. Without them a submitter could add a fetch to every block for ever. A tolerance for rare late copies would allow that once a second. I left the rule as it is.
+So the penalties cost about 30 ms on such hosts. On quiet ones, removing them gained nothing at 12,000/s (189 against 183 ms), and too little at 100,000/s to tell from the hosts. Without them a submitter could add a fetch to every block for ever. A tolerance for rare late copies would allow that once a second. I left the rule as it is.
 
 ## Results
+
+de5420b3 and 28464a0a alternated on the same machines, three times for each case. Every run is here, and none had a wrong answer. All clients start at once, and the figures include that start.
+A window is that of one process with 25 clients, and the table has the worst of the sixteen. One machine of the clients lost 17 to 57% of its CPU time throughout. A later commit changed which late results count for a party's lag.
+
+| Case | Figure | de5420b3 | 28464a0a | Goal |
+|---|---|---|---|---|
+| 100,000/s | p50, ms | 351; 367; 402 | 198; 248; 265 | 186 |
+| | worst window, ms | 674; 688; 839 | **1,024; 709; 847** | 500 |
+| | the median process's worst window, ms | 623; 638; 775 | 334; 575; 698 | |
+| | third highest steal, % | 2; 3; 8 | 3; 2; 6 | |
+| a pair returns after 15 s, and another pauses 4 s later | misses | 53,600; 176,240; 67,434 | 1,180; 15,540; **281,780** | 0 |
+| | p99 of the answered calls, ms | 7,127; 6,139; 7,873 | 5,448; 5,183; 7,127 | 1,000 |
+| | the pair's catch-up, s | 3.6 and 7.8; 5.0 and 6.7; 5.0 and 7.5 | 3.8 and 7.9; 4.6 and 6.8; 3.9 and 7.6 | |
+| | third highest steal, % | 1; 3; 9 | 1; 5; 7 | |
+| a party is paused, and another's signer for 1.5 s of every 3 s | worst window, ms | 823; 936; 28,440 misses | 790; 839; **1,154** | 1,000 |
+| | third highest steal, % | 6; 4; 10 | 2; 3; 3 | |
+| 200,000/s | answers a second | 154,000; 158,000; 141,000 | 194,000; 171,000; 140,000 | all |
+| | misses | 564,340; 533,840; 772,740 | 3,060; 323,900; **862,580** | 0 |
+| | third highest steal, % | 2; 2; 4 | 1; 3; 7 | |
+| 12,000/s | p50, ms | 328; 329; 390 | 180; 179; 294 | 186 |
+| | cores of the parties | 24; 24; 23 | 34; 33; 24 | |
+| | third highest steal, % | 4; 7; 34 | 4; 4; 23 | |
+| 400,000/s | answers a second | 142,000; 132,000; 104,000 | 172,000; 177,000; 108,000 | |
+| | p99 of the answered calls, ms | 3,379; 3,379; 4,248 | 3,346; 2,482; 2,688 | 2,000 |
+| | third highest steal, % | 3; 2; 14 | 2; 2; 33 | |
+
+The p50 fell by a third to a half. The worst window did not: it belongs to the first seconds or to the clients on the starved host. One earlier run at 200,000/s had no miss, and a p99 of 760 ms after the start.
+[Where the time goes](where-the-time-goes.md#after-the-gap-follows-the-load) says what stands in the way.
+
+The simple cases alternated too, on one idle machine with 32 cores and AVX2. Only the first run of de5420b3 had much steal time.
+
+| Case at 12,000/s | de5420b3 | 28464a0a |
+|---|---|---|
+| one client at an RTT of 30 ms, p99 in ms | 156; 158; 164 | 156; 153; 159 |
+| single calls through a gateway, p99 in ms | 93; 80; 76 | 81; 79; 71 |
+| the same, CPU time for a payout in µs | 898; 772; 726 | 799; 703; 738 |
+| `stall-in-every-role` on the reference network, worst window in ms | 388; 358; 373 | 351; 331; 396 |
+| `slow-disks-100ms`, worst window in ms | 675; 662; 675 | 675; 675; 675 |

@@ -121,8 +121,25 @@ The first refusals began near second 443, while party 4 withheld its shares and 
 So as in the fourth attempt, a liar that stalls its jobs and one starved host sufficed. I did not trace those seconds.
 The monitors made 600,000 passes without an alert. The leader changed about 60 times. Two runs on hosts that vary this much do not show whether this build is worse than the fourth attempt's.
 
+### 6. Ten minutes with the shorter gap
+
+The build was `28464a0a`, with a new cluster of block version 6. The machines were taken as they came. The gateways had no TLS, and the leader was killed instead of losing power, at second 200 for 20 s.
+Party 1 lost its disk at second 340, and two gateways restarted at second 500. Party 4 changed its lies every 20 s, among nine pairs of behaviours.
+
+**No running client or gateway refused a call, but the goal of 1 s is missed.** No answer was wrong in 59,936,480 verified receipts, and all seven parties ended with the same root. 3,598 calls found a restarting gateway.
+
+| | SDK clients | Gateways |
+|---|--:|--:|
+| p50, ms | 406 to 418 | 410 to 422 |
+| p99, ms | 1,004 to 1,142 | 984 to 1,014 |
+| worst window, ms | 1,450 to 2,181 | 1,651 and 2,096, at the two that did not restart |
+| seconds with a p99 above 1 s | 8.8% | 3.3%, with the restarts |
+
+Both windows above 2 s began at second 35, when party 4 withheld its shares and censored. The slowest later seconds came near second 450. I traced neither. The parties were 62 to 81% busy, and two hosts withheld up to 58 and 62% at times.
+The monitors made 600,000 passes, and reported only unreachable and lagging parties. A trial of one minute on the same machines, with the same faults closer together, had a p50 of 353 ms and a worst window of 965 ms.
+
 ## What the target still lacks
 
 - **Spare CPU time.** The parties were 56 to 73% busy without their steal time, and the Byzantine proxy slows its party. One further host that withholds over a third of its CPU time then brings the cluster near [its limit](where-the-time-goes.md#what-stands-in-the-way).
-- **Room in the second.** The gap between envelopes takes up to 450 ms of it, so a retry or a change of leader puts a window above 1 s.
+- **Room in the second.** On busy parties the gap between envelopes takes up to 450 ms of it, so a retry or a change of leader puts a window above 1 s.
 - **Thirty minutes** need about 32 GB for each party, or an archive.

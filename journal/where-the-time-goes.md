@@ -168,3 +168,46 @@ That is at most 3% of the p99. A party that lags for long is reported as not cau
 - **A party that has fallen behind counts as a third fault.** In one run a host withheld 38% of party 3's CPU time, and that party was at least 3.6 s behind when two others were killed. Nothing was signed for 5 to 7 s, and the cluster then stayed overloaded
   for the remaining 12 s, with 1,320,180 misses in all. With two faulty parties, 100,000 payouts/s need five hosts that each withhold less than about a third.
 - **Gateways that start together with 400 clients refuse calls** for about 5 s, in 8 of the 17 runs on the second machines that had no slow party. The credits [have changed since](bugs/gateway-starts-with-many-clients.md), and the last two rehearsals started without a refusal.
+
+## After the gap follows the load
+
+These two runs had 100,000 payouts/s from 400 clients, with [that method](envelope-gap.md#method) and temporary tracing of a quarter of the envelopes in the clients. They leave out the first 6 s of 20. No run had a miss or a wrong answer.
+The limit is the same 93 ms. A signer's outcome now travels with its results, so the client sees fewer phases. Times are in ms, and "slowest" is the mean over the slowest 1% of the requests.
+
+| Phase | Limit | Quiet: p50 | p99 | Slowest | Busy: p50 | p99 | Slowest |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| client queue | 0 | **46** | 212 | 97 | 63 | 332 | 280 |
+| from the envelope to the third outcome | 93 | 134 | 281 | 305 | 208 | 371 | 281 |
+| from there to the receipts | 0.3 | 20 | 126 | 96 | 57 | 261 | 187 |
+| **all** | **93** | **218** | **420** | 498 | **355** | **693** | 748 |
+| time until half of the parties had answered | | 137 | 298 | 319 | 214 | 377 | 293 |
+| until the sixth | | 145 | 334 | 347 | 245 | 445 | 366 |
+| until the last that answered before the receipts | | 154 | 349 | 377 | 250 | 451 | 378 |
+
+On quiet hosts the parties had a steal time of at most 4%, and on busy ones two had 57 and 41%. The clients' machines lost up to 50 and 25%. The p50 is now 2.3 and 3.8 times the limit.
+The parties' own metrics give these means for the quiet run.
+
+| Stage of a party | Limit, ms | The five fastest | The sixth | The last |
+|---|--:|--:|--:|--:|
+| from the envelope to its applied block | 47 | 88 to 95 | 101 | 114 |
+| the wait for five cosignatures | 15.5 | 17 to 24 | 12 | 7 |
+| signing | 0.3 | 6 to 12 | 12 | 11 |
+
+| Share of a party's cores, % | Quiet | Busy, the five that kept up |
+|---|--:|--:|
+| computing in the replica | 26 | 26 |
+| computing in the signer | 13 | 16 |
+| both in the kernel, mostly for sockets and the disk | 9 | 8 |
+| outside both, mostly in the tunnels that emulate the links | 20 | 18 |
+| waiting for the disk | 3 | 2 |
+| waiting for the host | 2 | 6 |
+| idle | 28 | 23 |
+
+**Why the last were last.** The last party had a slower processor: its replica needed 43% of its cores for the same blocks, against 28 to 36. A session was repeated for 9% of the envelopes, and for 26% of the slowest; on busy hosts for 16 and 58%.
+
+**What stands in the way.**
+
+- **Bursts on shared cores.** A runnable thread lacked a core for 32 to 47% of the time, although a quarter of the cores were idle. Ordering so takes 91 ms instead of the 59 of one client.
+- **The queue and that time trade against each other.** Sixteen clients have a p50 of 172 ms at this rate, with a tenth of the envelopes. The remaining 46 ms of queue would need 5,000 envelopes a second, or eight more cores.
+- **200,000/s** take 42 to 45 of the 56 virtual cores, of which the tunnels have 9. A second host with some steal time then overloads the cluster.
+- **A returning party** must apply 1.9 million payouts within 4.7 s. The faster of the pair needed 3.8 to 4.6 s, and the one with the slow processor 6.8 to 7.9 s, in both builds. The five then have about 30% of spare capacity for the backlog of the stall.

@@ -13,3 +13,4 @@ Status: fixed. Rank 1.
 **Cost.** Under version 4, cancelling a UUID that is not canonical takes one more round trip.
 
 **Test.** `TestCancellationJustAfterAnActivationCoversTheCanonicalUUID`.
+Without the fix it failed in three of five runs, since a ping can refresh the pongs in time.

@@ -14,6 +14,8 @@ and so waited in order as in a stall. Accepted calls took 5.2 to 7.2 s. A client
 That ended the `busy` answers, but not the refused jobs. The sessions that wait for a paused party keep their part of the budget until their block is final, so their replacements did not fit: 55,000 jobs were refused within 1.5 s of the stall's end.
 A job now waits for the budget, within a second budget for such jobs. The other option was a message that aborts a replaced session, which earlier parties would not know.
 
+The case that showed it [still takes 5 to 7 s](../envelope-gap.md#results), most of it for the catch-up and the backlog. I did not count the refused jobs again.
+
 **Cost.** The throughput is at most 125,000 payouts for each latency and gap, so 200,000/s need both together to stay under 0.6 s.
 
 **Tests.** `TestGrantsInAStallFitThePartysMemory`, `TestJobBeyondTheBudgetWaitsWithinABound` and `TestOverloadOfALargeClusterByManyClientsKeepsPromisedLatency`.

@@ -4,7 +4,7 @@ Status: open. Rank 2.
 
 **Found by** a model, in the [runs of 400 clients](../envelope-gap.md#results) on separate machines.
 
-**How it shows.** The clients start together with 400,000 payouts/s, about twice the capacity. The excess is refused, and the accepted calls have a p99 of 2.6 to 3.3 s. The release is no better.
+**How it shows.** The clients start together with 400,000 payouts/s, about twice the capacity. The excess is refused, and the accepted calls have a p99 of 2.5 to 3.3 s. The release is no better.
 
 **Cause.** In a trace, 26 of the 36 sampled envelopes above 2 s were sent in the first three seconds, and their oldest calls had waited 1.4 to 1.6 s in the client. Slow start needs four doublings to reach the capacity.
 No party is saturated meanwhile, so a client takes its queue for the backlog of a stall and sends the oldest calls first. Most of the others were old calls that were sent when the overload seemed to have ended.
