@@ -9,6 +9,7 @@ import (
 
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/suite"
 )
 
 func (b *testBank) formatReturnMarks(requestIDs ...string) (marks string) {
@@ -93,6 +94,23 @@ func TestMarkStopsRecoveredLedgerUntilItHasEveryReturn(t *testing.T) {
 			t.Errorf("the ledger lists %q, expected the other payout and the replacement", listedIDs)
 		}
 	})
+}
+
+func TestReturnThatIsRepeatedWithoutItsLogSizeCanBeCorrected(t *testing.T) {
+	lost := newService(t).createBank(t, ownBank, ownKeys)
+	stopped := lost.signPayout("stopped")
+	assert.RequireValue(lost.acceptExactly(AcceptOptions{}, stopped))
+	recovered := lost.copyLedger()
+	logSize := assert.RequireValue(lost.returnWithOptions(0, ReturnOptions{}, "stopped"))
+	lost.signPayout("later")
+	assert.RequireValue(recovered.returnWithOptions(0, ReturnOptions{}, "stopped"))
+	options := AcceptOptions{HistoryHash: lost.formatReturnMarks("stopped") + recovered.formatReturnMarks("stopped"), UnbookedBatches: []int{1}}
+	assert.RequireValue(recovered.returnWithOptions(0, ReturnOptions{LogSize: logSize}, "stopped"))
+	_, err := recovered.acceptExactly(options, stopped)
+	if !errors.Is(err, ErrMissingReturns) {
+		assert.RequireNoError(t, err)
+	}
+	suite.ExpectFailure(t, suite.KnownBug{Name: "bank-second-mark-cannot-be-met"}, func() error { return err })
 }
 
 // The payment system has no mark, and the bank repeats the returns only after its first run.

@@ -65,7 +65,7 @@ func (c *bankReturnCommand) Run(ctx context.Context) error {
 	}
 	numbers, err := ledger.ListBatchesWithReturns()
 	for _, number := range numbers {
-		fmt.Fprintf(os.Stderr, "Batch %d has a returned payout. If it is not booked yet, discard its listed file and its exports, repeat `custody bank accept`, "+
+		fmt.Fprintf(os.Stderr, "Batch %d has a returned payout. If it is not booked yet, discard the listed files, exports and history hashes of all unbooked batches, repeat `custody bank accept`, "+
 			"and tell the platform only after the booking.\n", number)
 	}
 	return err

@@ -40,3 +40,5 @@ They fail without this change too. The first comes from [false claims beside res
 
 **Test.** `TestFalseClaimsOfSlowDisksGainFaultyLeadersLittle` and `TestLeaderAttacksBesideSlowDisksKeepPromisedLatency` include the three attacks. `TestClaimDoesNotExcuseLargeBlocksThatOmitAnEnvelope` covers large blocks,
 and `TestHonestLeaderAheadOfItsVotersKeepsItsTerm` checks that the stricter rule replaces no honest leader.
+
+On idle cores, a second model's two runs at an RTT of 80 ms had 749 and 634 ms. The second leader's attack did not take place in either.

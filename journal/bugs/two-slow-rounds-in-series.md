@@ -12,3 +12,5 @@ Status: open. Rank 2.
 Not tried: a lookup that reports its message before it signs the receipt, which would save one round trip.
 
 **Test.** `TestReplacementInTwoSlowRoundsKeepsPromisedLatency` is an expected failure in virtual time, with 1.1 s for each round.
+
+A second model later ran the whole load of 3,000 requests/s three times on 18 idle cores. The worst windows were 1,945, 1,910 and 2,307 ms, and those of the lookups 1,576, 1,511 and 1,546. No answer was wrong.
