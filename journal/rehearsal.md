@@ -182,4 +182,21 @@ A fault began every 40 s, 24 in all:
 The p50 was 172 to 228 ms. Every refusal came from a gateway's own admission, while its host withheld about half of its CPU time or more, and none from the cluster. The generators on those machines sent 1% of their calls 2 to 35 s late.
 In 60% of all gateways' windows the host withheld under 30%, and the worst of those had 1,524 ms. Under 35% it was 1,994 ms, and under 40% 3,623 ms. A gateway and its generator needed 2.2 to 2.8 of the eight cores.
 
-So with CPU time to spare the windows stayed under 2 s, but twelve gateways met a starved host far more often than two had. The [bug](bugs/evening-single-calls.md) stays open.
+So with CPU time to spare the windows stayed under 2 s, but twelve gateways met a starved host far more often than two had. The [bug](bugs/evening-single-calls.md) stayed open.
+
+## Two evenings with the new limiter
+
+Seven parties and twelve gateways had the machines and links of [the envelope gap](envelope-gap.md#method), with block version 5. Each gateway shared its machine with a `custody bench` that sent private payouts over HTTP/1.1, and verified every receipt.
+From second 30, another pair of parties failed for 15 s of every 40 s, in turn by a pause and by a kill. No party lied or lost power, and no monitor or history checker ran. So these faults were milder than those of the earlier evenings.
+
+| | First | Second |
+|---|--:|--:|
+| build | the commit "Let late results raise a party's lag, so that an overload causes fewer hedges" | `bd6f88f0` |
+| calls, and their duration | 36,740,000 in 1,000 s | 40,296,000 in 730 s |
+| misses and wrong answers | 0 | 0 |
+| p50 of a gateway, ms | 144 to 183 | 149 to 159 |
+| p99, ms | 237 to 386 | 275 to 307 |
+| worst window, ms | 946 to 1,024 | 581 to 616 |
+| the highest mean steal time of a gateway, % | 52 | 27 |
+
+The first had only eleven gateways, because one machine started its gateway after its load generator. In both, all seven parties ended with the same root. The gateway whose host withheld 52% was 27% busy, and refused nothing.
