@@ -203,6 +203,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Model review of the AVX2 arithmetic](review-avx2-arithmetic.md)
 - [Model review of the ported fault tests](review-fault-tests.md)
 - [Model review of the changed tests, the closed issues and the store's components](review-changed-tests.md)
+- [Limits that the shorter envelope gap had loosened](review-changed-scheduler-tests.md)
 - [Model review of the rolling upgrade, the waits for fsync and the leader timeout](review-upgrade-and-fsyncs.md)
 - [Model review of the design for ten years](review-ten-year-log.md)
 - [Model review of the archive](review-archive.md)

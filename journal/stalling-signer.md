@@ -29,7 +29,7 @@ A party's lag ignored every late result, so it stayed too low in an overload. Co
 and two simulations failed. The lag now counts the results of up to two slacks, and ignores later ones.
 
 The least slack rose from 15 to 25 ms, because an outcome now arrives with its results, and no longer 15 ms before them. The scheduler's tests derive their limits from it, so those rose too. With a fault, its model takes 98 ms where 94 were allowed.
-Their limit on the hedges of a starved cluster rose from 5 to 12%, which is the budget.
+Their limit on the hedges of a starved cluster rose from 5 to 12%, which is the budget. [Both limits are restored](review-changed-scheduler-tests.md).
 
 A staller that paused for 1.5 s of every 3 s was also trusted anew each time, because its penalty of 0.5 s was forgotten after 2 s. A late party is now avoided for three times the age of its result.
 

@@ -272,17 +272,34 @@ func TestLookupsOnASlowLinkDisplaceNoPayout(t *testing.T) {
 	requireNoRefusal(t, m, 2*time.Second-1)
 }
 
-func TestIdleClientStartsTheLargestBatchAfterOverload(t *testing.T) {
+// newModelAfterOverload still has 400 requests in flight, and its party reports saturation.
+func newModelAfterOverload() *queueModel {
 	m := newQueueModel(1)
 	m.runWrites(10*time.Second, 5000, 1000)
 	m.runWrites(2*time.Second, 0, 1000)
 	m.takeResults()
-	m.isAdmittedAtOnce(load{requestCount: 15000, byteCount: 64 << 20})
-	if inFlight := m.clients[0].admission.getInFlight(); inFlight.requestCount == 0 {
+	return m
+}
+
+func TestIdleClientAdmitsTheLargestBatchAfterOverload(t *testing.T) {
+	m := newModelAfterOverload()
+	m.runLoad(time.Second, 1000)
+	if !m.isAdmittedAtOnce(load{requestCount: 15000, byteCount: 15000 * modelPayoutSize}) {
+		t.Errorf("the batch has to wait with %+v in flight", m.clients[0].admission.getInFlight())
+	}
+}
+
+// The batch exceeds the credits of any client, so it is sent in parts. They must leave no capacity unused.
+func TestLargestBatchAtTheEndOfAnOverloadIsSignedAtCapacity(t *testing.T) {
+	const requestCount, capacity = 15000, 5000
+	m := newModelAfterOverload()
+	earlierCount := m.clients[0].admission.getInFlight().requestCount
+	m.isAdmittedAtOnce(load{requestCount: requestCount, byteCount: 64 << 20})
+	if m.clients[0].admission.getInFlight().requestCount == earlierCount {
 		t.Error("no part of the batch is admitted at once")
 	}
-	m.runLoad(7*time.Second, 5000)
-	if count := m.getResults(classLargeWrite).totalAnswerCount; count != 15000 {
+	m.runLoad(time.Duration(earlierCount+requestCount)*time.Second/capacity+m.baseLatency, capacity)
+	if count := m.getResults(classLargeWrite).totalAnswerCount; count != requestCount {
 		t.Errorf("got %d answers, expected the whole batch", count)
 	}
 }

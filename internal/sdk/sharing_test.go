@@ -364,7 +364,7 @@ func runManyClients(m *queueModel) int {
 func TestManyClientsSendFewEnvelopesToBusyProcessors(t *testing.T) {
 	for _, clientCount := range []int{120, 400} {
 		m := newQueueModel(clientCount)
-		m.intakeDuration = 12 * time.Millisecond
+		m.intakeDuration = 8 * time.Millisecond
 		if rate := runManyClients(m); rate > 1100 {
 			t.Errorf("%d clients sent %d envelopes a second, expected at most 1,100", clientCount, rate)
 		}

@@ -28,7 +28,7 @@
 //
 // A hedge is a further session for a task that has a late one. The earlier session keeps running,
 // because a late party may be honest. A job is late once it lags by more than the slack, which is
-// minSlack plus a multiple of the fifth fastest party's lag.
+// slackMargin plus a multiple of the fifth fastest party's lag.
 //
 // Hedges have a budget, which is a share of the coordinator's own first sessions. So they take little
 // of the capacity of saturated machines, on which each party is late or silent in turn. Beyond the

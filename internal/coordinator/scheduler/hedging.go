@@ -8,7 +8,7 @@ import (
 
 const (
 	// Hedges may cost 1/hedgeShare of the first sessions, and the sessions that guard against a second faulty party
-	// 1/guardShare. On saturated machines each party is late in turn, and both together then take a tenth of the capacity.
+	// 1/guardShare. On saturated machines each party is late in turn. The hedges then use up their share, which stops the others.
 	hedgeShare = 16
 	guardShare = 24
 	// Each kind may run ahead of its share by a burst: minBurst and the cost of the first sessions within burstDecayTime.
@@ -27,18 +27,24 @@ const (
 type hedgeBudget struct {
 	// hedgeDebt and guardDebt are the costs by which each kind exceeds its share.
 	hedgeDebt, guardDebt float64
-	// recentCost is the decaying sum of the first sessions' costs, as of updatedAt.
-	recentCost float64
-	updatedAt  time.Time
+	// recentCost and recentCount are the decaying sums of the first sessions' costs and number, as of updatedAt.
+	recentCost, recentCount float64
+	updatedAt               time.Time
 }
 
 func (b *hedgeBudget) getBurst() float64 { return minBurst + b.recentCost }
 
 func (b *hedgeBudget) recordFirstSession(now time.Time, task *Task) {
 	cost := float64(task.getCost())
-	b.recentCost, b.updatedAt = b.recentCost*math.Exp(-now.Sub(b.updatedAt).Seconds()/burstDecayTime.Seconds())+cost, now
+	decay := math.Exp(-now.Sub(b.updatedAt).Seconds() / burstDecayTime.Seconds())
+	b.recentCost, b.recentCount, b.updatedAt = b.recentCost*decay+cost, b.recentCount*decay+1, now
 	b.hedgeDebt = min(max(b.hedgeDebt-cost/hedgeShare, 0), maxDebtFactor*b.getBurst())
 	b.guardDebt = min(max(b.guardDebt-cost/guardShare, 0), maxDebtFactor*b.getBurst())
+}
+
+// computeCharge returns at least the mean cost of a first session, so that the shares also bound the number of extra sessions.
+func (b *hedgeBudget) computeCharge(task *Task) float64 {
+	return max(float64(task.getCost()), b.recentCost/b.recentCount)
 }
 
 // chargeGuard reports whether the budget allows another session of task against a second faulty party.
@@ -46,7 +52,7 @@ func (b *hedgeBudget) chargeGuard(task *Task) bool {
 	if max(b.guardDebt, b.hedgeDebt) >= b.getBurst() {
 		return false
 	}
-	b.guardDebt += float64(task.getCost())
+	b.guardDebt += b.computeCharge(task)
 	return true
 }
 
@@ -61,6 +67,6 @@ func (s *Scheduler) chargeHedge(now time.Time, task *Task) bool {
 	if debtFactor >= 1 && slices.ContainsFunc(task.sessions, mayFinish) {
 		return false
 	}
-	s.budget.hedgeDebt += float64(task.getCost())
+	s.budget.hedgeDebt += s.budget.computeCharge(task)
 	return true
 }

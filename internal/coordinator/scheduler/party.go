@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// minSlack covers scheduling noise. A hedge takes a round trip itself, so an earlier one would gain little.
-	minSlack = 25 * time.Millisecond
+	// slackMargin covers scheduling noise. minSlack applies if results arrive with their outcome, and so have
+	// hardly any lag. A hedge takes a round trip itself, so an earlier one would gain little.
+	slackMargin = 15 * time.Millisecond
+	minSlack    = 30 * time.Millisecond
 	// A party is avoided for at least minEjection after a fault that can be an
 	// accident, and for at least minExclusion after invalid data.
 	minEjection  = 500 * time.Millisecond
@@ -190,7 +192,7 @@ func (s *Scheduler) inspectParties(now time.Time) {
 			lags[i] = max(s.parties[i].lag.GetMean(), oldestAges[i])
 		}
 	}
-	slack := minSlack + health.SelectQuorumLatency(lags)*3/2
+	slack := max(slackMargin+health.SelectQuorumLatency(lags)*3/2, minSlack)
 	failing := protocol.AllParties &^ usable
 	failed := failing & s.available
 	for id := protocol.PartyID(1); id.IsValid(); id++ {

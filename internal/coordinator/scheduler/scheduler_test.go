@@ -143,8 +143,7 @@ func TestAnyTwoFaultyPartiesCostOneHedge(t *testing.T) {
 			m.behaviors[order[0]+1], m.behaviors[order[1]+1] = behaviors[seed%4], behaviors[seed/4%4]
 			m.runLoad(2 * time.Second)
 			// The round trip of the hedges themselves can raise the slack.
-			const slack = minSlack + 3*oneWayDelay
-			m.requireCompletion(slack + inspectionInterval + 2*oneWayDelay)
+			m.requireCompletion(94 * time.Millisecond)
 			if extra := m.sessionCounts[CauseHedge] + m.sessionCounts[CauseRetry]; extra > m.sessionCounts[CauseFirst]/2 {
 				t.Errorf("got sessions %v, expected at most half as many repeated ones as first ones", m.sessionCounts)
 			}
@@ -298,8 +297,7 @@ func TestEmptyBudgetDelaysAHedgeOnlyUntilItIsOverdue(t *testing.T) {
 			m.budget.hedgeDebt = m.budget.getBurst()
 			m.runLoad(10 * time.Millisecond)
 		}
-		const slack = minSlack + 3*oneWayDelay
-		m.requireCompletion(overdueSlackFactor*slack + inspectionInterval + 2*oneWayDelay)
+		m.requireCompletion(214 * time.Millisecond)
 	}
 }
 
@@ -316,7 +314,7 @@ func TestLargestDebtDelaysAHedgeOnlyUntilMaxDebtAge(t *testing.T) {
 	m.runLoad(300 * time.Millisecond)
 	m.behaviors[1].delay, m.behaviors[2].delay = never, never
 	m.runLoadInDebt(time.Second)
-	m.requireCompletion(maxDebtAge + inspectionInterval + 2*oneWayDelay)
+	m.requireCompletion(284 * time.Millisecond)
 }
 
 func TestLargestDebtDelaysNoReplacementOfAbsentPartiesInAStall(t *testing.T) {
@@ -346,15 +344,17 @@ func (m *model) runStarvedLoad(duration time.Duration) {
 }
 
 func TestStarvedPartiesCauseFewExtraSessionsAtAnyLoad(t *testing.T) {
-	for _, taskSize := range []int{3, 120, 600} {
+	for taskSize, maxShare := range map[int]float64{3: 0.0625, 120: 0.05, 600: 0.05} {
 		m := newModel(t)
 		m.taskSize = taskSize
 		m.runStarvedLoad(4 * time.Second)
 		clear(m.sessionCounts)
+		m.maxLatency = 0
 		m.runStarvedLoad(6 * time.Second)
-		if hedgeShare := float64(m.sessionCounts[CauseHedge]) / float64(m.sessionCounts[CauseFirst]); hedgeShare < 0.03 || hedgeShare > 0.12 {
-			t.Errorf("tasks of %d nonces got sessions %v, expected 3 to 12%% hedges", taskSize, m.sessionCounts)
+		if hedgeShare := float64(m.sessionCounts[CauseHedge]) / float64(m.sessionCounts[CauseFirst]); hedgeShare < 0.03 || hedgeShare > maxShare {
+			t.Errorf("tasks of %d nonces got sessions %v, expected 3 to %g%% hedges", taskSize, m.sessionCounts, 100*maxShare)
 		}
+		m.requireCompletion(74 * time.Millisecond)
 	}
 }
 
@@ -368,8 +368,7 @@ func TestTwoErraticPartiesCannotStopTheHedgesOfAHeavyLoad(t *testing.T) {
 	m.behaviors[1].delay, m.behaviors[2].delay = never, never
 	m.SetAvailable(protocol.AllParties.Without(1).Without(2))
 	m.runLoad(time.Second)
-	const slack = minSlack + 3*oneWayDelay/2
-	m.requireCompletion(slack + 2*oneWayDelay)
+	m.requireCompletion(67500 * time.Microsecond)
 }
 
 func TestStallerThatAnswersInBurstsCostsOneHedge(t *testing.T) {
@@ -381,8 +380,7 @@ func TestStallerThatAnswersInBurstsCostsOneHedge(t *testing.T) {
 			m.runLoad(1500 * time.Millisecond)
 		}
 	}
-	const slack = minSlack + 3*oneWayDelay
-	m.requireCompletion(slack + inspectionInterval + 2*oneWayDelay)
+	m.requireCompletion(94 * time.Millisecond)
 }
 
 func TestTasksOfOneGroupNeedOnlyFiveParties(t *testing.T) {

@@ -125,7 +125,9 @@ func (w *Window) isStarved(now time.Time) bool {
 func (w *Window) updateGaps(now time.Time) {
 	processorDelay := w.processors.getDelay(now)
 	processorGap := max(processorDelay-saturationDelay, 0) / processorGapDivisor
-	sample := loadGapFactor * (processorDelay + w.processors.signing.getMean(now))
+	// A queue grows faster than its load, and so does the second term. It reaches MaxEnvelopeGap at saturationDelay.
+	saturation := min(float64(processorDelay)/float64(saturationDelay), 1)
+	sample := max(loadGapFactor*(processorDelay+w.processors.signing.getMean(now)), time.Duration(saturation*saturation*float64(MaxEnvelopeGap)))
 	w.loadGap += time.Duration((1 - computeDecay(now.Sub(w.dividedAt), meanDecayTime)) * float64(sample-w.loadGap))
 	clientGap := w.getClientGap()
 	w.longestGap = min(clientGap+processorGap, MaxEnvelopeGap)

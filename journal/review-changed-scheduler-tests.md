@@ -1,0 +1,26 @@
+# Limits that the shorter envelope gap had loosened
+
+The work on [the envelope gap](envelope-gap.md), on [hedges](stalling-signer.md) and on large calls loosened four limits of de5420b3. A model restored them and changed the product. No second model has judged this yet.
+
+## Restored
+
+| Test | Loosened | Now | Change of the product |
+|---|---|---|---|
+| `TestAnyTwoFaultyPartiesCostOneHedge`, `TestEmptyBudgetDelaysAHedgeOnlyUntilItIsOverdue`, `TestTwoErraticPartiesCannotStopTheHedgesOfAHeavyLoad` | They derived their limits from `minSlack`, which rose from 15 to 25 ms. | The earlier limits are literals: 94, 214 and 67.5 ms. The newer test of a staller has 94 ms too. | The slack is again 15 ms plus 1.5 lags, but at least 30 ms. The 25 ms were needed only for results that arrive with their outcome, whose lag is near 0. |
+| `TestStarvedPartiesCauseFewExtraSessionsAtAnyLoad` | Hedges at 60,000/s could be 12% of the first sessions instead of 5%. | 5%, also at 12,000/s. Tasks of three nonces, which de5420b3 did not test, have the budget's 6.25%. | An extra session costs at least the mean of the first ones. The log key's sessions had been almost free, so 7.8% were hedges at 6.2% more nonces. |
+| `TestManyClientsSendFewEnvelopesToBusyProcessors` | Its intake time rose from 8 to 12 ms when the gap's factor fell from 3 to 2. | 8 ms. | The gap reaches its maximum once the wait for processors reaches `saturationDelay`. It is unchanged below a wait of 82 ms. |
+
+A smaller share for hedges alone did not bound their number. With 1/24, four seeds had 53 to 113 hedges for 1,200 first sessions, at 4.2% more nonces each.
+
+## Replaced, because the behaviour is meant to differ
+
+| Earlier assertion | What it protected | Test now |
+|---|---|---|
+| At 12,000/s, starved parties cause at least 30% hedges. A budget forbids that. | The latency of the promised load. | The slowest task of that load takes at most 74 ms. That is the figure of de5420b3, which doubled the work for it. |
+| A backlog stops all hedges, and delays the replacement of a silent party only until it is late. That switch was [the bug](stalling-signer.md). | The capacity of a saturated cluster, and the latency beside silent parties. | The first by the limits above and `checkHedgeBudget`. The second by `TestTwoErraticPartiesCannotStopTheHedgesOfAHeavyLoad`, with 67.5 ms instead of 94. A client with the largest debt of hedges may take 284 ms, which is **weaker**. |
+| 400 clients of an idle party send at most 1,100 envelopes a second. The gap now follows spare CPU time. | The processors of a busy party. | The same limit at an intake time of 8 ms. `TestManyClientsHardlyWaitForIdleProcessors` has the idle party. |
+| 2 s after an overload, a batch of 64 MiB is admitted whole. No call is now sent beyond its credits. | An overload that has ended neither refuses nor delays the largest call. | `TestLargestBatchAtTheEndOfAnOverloadIsSignedAtCapacity` has the same history and batch. A part is sent at once, and all is signed within the work's duration and one base latency, 3.21 s, where 7 s were allowed. |
+| | | `TestIdleClientAdmitsTheLargestBatchAfterOverload` requires that 15,000 payouts are admitted whole. |
+
+The first drafts of the last two tests took the client for idle after those 2 s, as the earlier name said, and failed. It still has 400 requests in flight, and the party reports saturation for 0.9 s more.
+So the first test counts those requests, and the second starts 1 s later.
