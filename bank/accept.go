@@ -181,7 +181,7 @@ func (l *Ledger) startRun(ctx context.Context, options *AcceptOptions, result *R
 		result.Batches, err = l.listBookableBatches(options.LastBatch)
 	}
 	// A batch that an earlier run has stated to be booked is not paid by this listing.
-	if firstBatch := l.lastBooked + 1; err == nil && firstBatch <= l.getLastBatch() && l.getBatch(firstBatch).listedLogSize < view.openedSize {
+	if firstBatch := l.lastBooked + 1; err == nil && firstBatch <= l.getLastBatch() && l.getBatch(firstBatch).minReturnSize <= view.openedSize {
 		err = l.commitRecords(record{Listed: &listing{firstBatch, view.openedSize}})
 	}
 	if err != nil {

@@ -67,8 +67,9 @@ type batchInfo struct {
 	// earlierReturnCount is the length of journal.returnedIDs at the commit.
 	earlierReturnCount int
 	isOmitted          map[string]bool
-	// listedLogSize is that of the latest listing, or 0 if it is unknown. lateReturnIDs has the returns with record.NeedsOmission.
-	listedLogSize uint64
+	// minReturnSize is the least log size of a return that follows every listing, or 0 if it is unknown.
+	// lateReturnIDs has the returns with record.NeedsOmission.
+	minReturnSize uint64
 	lateReturnIDs []string
 }
 

@@ -68,6 +68,8 @@ type record struct {
 	// NeedsOmission accompanies Returned, and is the payout's batch if the ledger has listed the payout since the
 	// return's position. The return lapses if that batch is booked with the payout, which is then paid.
 	NeedsOmission int `json:"needs_omission,omitzero"`
+	// OtherSize is a further log size at which the bank has stated a return that the ledger already has.
+	OtherSize *statedReturn `json:"other_size,omitzero"`
 	// Listed accompanies a run that hands over payouts. Versions 1 to 3 lack it.
 	Listed *listing `json:"listed,omitzero"`
 	// Position accompanies Returned and Omitted. Version 1 has only Time.
@@ -99,6 +101,8 @@ type journal struct {
 	returnedAt map[string]logPosition
 	// returnedIDs has the keys of returnedAt, and any lapsed returns, in the order of the journal.
 	returnedIDs []string
+	// hasOtherSize has each record.OtherSize.
+	hasOtherSize map[statedReturn]bool
 	// isReturnedEarly has the returns with record.PrecedesAcceptance.
 	isReturnedEarly map[string]bool
 	// isReturnedByOmission has the returns that only an omission has recorded.
@@ -160,6 +164,9 @@ func (j *journal) applyRecord(next *record) {
 	if next.Returned != "" {
 		j.addReturn(next.Returned, next)
 	}
+	if next.OtherSize != nil {
+		j.hasOtherSize[*next.OtherSize] = true
+	}
 	if next.NeedsOmission != 0 {
 		batch := j.getBatch(next.NeedsOmission)
 		batch.lateReturnIDs = append(batch.lateReturnIDs, next.Returned)
@@ -194,9 +201,19 @@ func (j *journal) applyRecord(next *record) {
 		j.addOmission(next)
 	}
 	if next.Listed != nil {
-		for number := next.Listed.FirstBatch; number <= j.getLastBatch(); number++ {
-			j.getBatch(number).listedLogSize = next.Listed.LogSize
-		}
+		j.addListing(next)
+	}
+}
+
+// addListing bounds the returns that follow the listing. A return at the listing's own log size cannot precede the
+// run that writes the batch. It can precede a run that lists the batch again, because that may run on a backup.
+func (j *journal) addListing(next *record) {
+	minReturnSize := next.Listed.LogSize
+	if next.Batch == nil {
+		minReturnSize++
+	}
+	for number := next.Listed.FirstBatch; number <= j.getLastBatch(); number++ {
+		j.getBatch(number).minReturnSize = minReturnSize
 	}
 }
 

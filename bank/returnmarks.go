@@ -52,12 +52,44 @@ func (j *journal) buildReturnMarks(requestIDs []string) returnMarks {
 	if len(marks) == 0 {
 		return marks
 	}
-	for _, position := range j.returnedAt {
-		if _, isMarked := marks[position.Size]; isMarked {
-			marks[position.Size]++
-		}
+	returnCounts := j.countReturnsBySize()
+	for logSize := range marks {
+		marks[logSize] = returnCounts[logSize]
 	}
 	return marks
+}
+
+// statedReturn is a return at one of the log sizes that the payment system has stored for it.
+type statedReturn struct {
+	RequestID string `json:"request_id"`
+	LogSize   uint64 `json:"log_size"`
+}
+
+func (j *journal) countReturnsBySize() map[uint64]int {
+	returnCounts := map[uint64]int{}
+	for _, position := range j.returnedAt {
+		returnCounts[position.Size]++
+	}
+	for stated := range j.hasOtherSize {
+		if j.returnedAt[stated.RequestID].Size != stated.LogSize {
+			returnCounts[stated.LogSize]++
+		}
+	}
+	return returnCounts
+}
+
+// buildOtherSizeRecords lets the recorded returns of requestIDs count at logSize too. A return that was repeated without
+// its size has two sizes and two marks. It keeps its recorded position, so no further replacement becomes payable.
+// A return that this ledger has recorded as new at a smaller size was never lost, and must not stand in for a lost one.
+func (j *journal) buildOtherSizeRecords(requestIDs []string, logSize uint64) (records []record) {
+	for _, requestID := range requestIDs {
+		position, stated := j.returnedAt[requestID], statedReturn{requestID, logSize}
+		isRepeated := position.Size > 0 && position.Time.IsZero()
+		if logSize > 0 && logSize != position.Size && (logSize < position.Size || isRepeated) && !j.hasOtherSize[stated] {
+			records = append(records, record{OtherSize: &stated})
+		}
+	}
+	return records
 }
 
 // listStoppedIDs returns the omitted and the early returned payouts that no batch up to lastOrdinal has.
@@ -77,10 +109,7 @@ func (j *journal) checkReturnMarks(marks returnMarks) error {
 	if len(marks) == 0 {
 		return nil
 	}
-	returnCounts := map[uint64]int{}
-	for _, position := range j.returnedAt {
-		returnCounts[position.Size]++
-	}
+	returnCounts := j.countReturnsBySize()
 	for _, logSize := range slices.Sorted(maps.Keys(marks)) {
 		if returnCounts[logSize] < marks[logSize] {
 			return fmt.Errorf("%w: it has %d of the %d returns at log size %d that the history hash states; repeat them, including those of omitted payouts, with `custody bank return --log-size %d`, and then this run",

@@ -9,7 +9,6 @@ import (
 
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
-	"github.com/purlane/custody/test/suite"
 )
 
 func (b *testBank) formatReturnMarks(requestIDs ...string) (marks string) {
@@ -102,15 +101,92 @@ func TestReturnThatIsRepeatedWithoutItsLogSizeCanBeCorrected(t *testing.T) {
 	assert.RequireValue(lost.acceptExactly(AcceptOptions{}, stopped))
 	recovered := lost.copyLedger()
 	logSize := assert.RequireValue(lost.returnWithOptions(0, ReturnOptions{}, "stopped"))
-	lost.signPayout("later")
-	assert.RequireValue(recovered.returnWithOptions(0, ReturnOptions{}, "stopped"))
+	earlierReplacement := lost.signReplacement("earlier", stopped)
+	backup := recovered.copyLedger()
+	laterSize := assert.RequireValue(recovered.returnWithOptions(0, ReturnOptions{}, "stopped"))
 	options := AcceptOptions{HistoryHash: lost.formatReturnMarks("stopped") + recovered.formatReturnMarks("stopped"), UnbookedBatches: []int{1}}
-	assert.RequireValue(recovered.returnWithOptions(0, ReturnOptions{LogSize: logSize}, "stopped"))
-	_, err := recovered.acceptExactly(options, stopped)
-	if !errors.Is(err, ErrMissingReturns) {
-		assert.RequireNoError(t, err)
+	checkRecovery := func(b *testBank, logSizes ...uint64) {
+		for _, size := range logSizes {
+			if _, err := b.acceptExactly(options, stopped); !errors.Is(err, ErrMissingReturns) {
+				t.Fatalf("before the return at log size %d, the error is %v, expected ErrMissingReturns", size, err)
+			}
+			assert.RequireValue(b.returnWithOptions(0, ReturnOptions{LogSize: size}, "stopped"))
+		}
+		if listedIDs := readListedIDs(assert.RequireValue(b.acceptExactly(options, stopped)).Batches); listedIDs != "" {
+			t.Errorf("the ledger lists %q, expected no payout", listedIDs)
+		}
 	}
-	suite.ExpectFailure(t, suite.KnownBug{Name: "bank-second-mark-cannot-be-met"}, func() error { return err })
+	checkRecovery(backup.copyLedger(), logSize, laterSize)
+	checkRecovery(backup.copyLedger(), laterSize, logSize)
+	checkRecovery(recovered, logSize)
+	recovered.checkOutcomes([]*receipt.Receipt{earlierReplacement, lost.signReplacement("later", stopped)}, "before the return", accepted)
+}
+
+func TestEarlierReturnDoesNotSatisfyTheMarkOfALaterOne(t *testing.T) {
+	b := newService(t).createBank(t, ownBank, ownKeys)
+	assert.RequireValue(b.acceptExactly(AcceptOptions{}, b.signPayout("kept"), b.signPayout("lost")))
+	assert.RequireValue(b.recordReturn("kept"))
+	backup := b.copyLedger()
+	b.signPayout("other")
+	logSize := assert.RequireValue(b.returnWithOptions(0, ReturnOptions{}, "lost"))
+	assert.RequireValue(backup.returnWithOptions(0, ReturnOptions{LogSize: logSize}, "kept"))
+	options := AcceptOptions{HistoryHash: b.formatReturnMarks("kept", "lost"), UnbookedBatches: []int{1}}
+	if _, err := backup.acceptExactly(options); !errors.Is(err, ErrMissingReturns) {
+		t.Errorf("with the hash %s, the error is %v, expected ErrMissingReturns", options.HistoryHash, err)
+	}
+}
+
+// The bank books the first of two listed batches with a hash from before the return, which erases the mark.
+// The log has no new entry until the restored ledger has listed the second batch again.
+func TestErasedMarkPaysNoDebtTwice(t *testing.T) {
+	for _, isBookingStated := range []bool{false, true} {
+		lost := newService(t).createBank(t, ownBank, ownKeys)
+		first, stopped := lost.signPayout("first"), lost.signPayout("stopped")
+		assert.RequireValue(lost.acceptExactly(AcceptOptions{}, first))
+		assert.RequireValue(lost.acceptExactly(AcceptOptions{}, stopped))
+		recovered, options := lost.copyLedger(), AcceptOptions{LastBatch: 1, HistoryHash: lost.getHistoryHash(1)}
+		logSize := assert.RequireValue(lost.returnWithOptions(0, ReturnOptions{}, "stopped"))
+
+		// These are also the files, the options and the log of a bank that has stopped nothing.
+		if listedIDs := readListedIDs(assert.RequireValue(recovered.acceptExactly(options)).Batches); listedIDs != "stopped" {
+			t.Fatalf("the ledger lists %q, expected the payout of the second batch", listedIDs)
+		}
+		if isBookingStated {
+			recovered.checkOutcome(stopped, earlier)
+		}
+		if _, err := recovered.returnWithOptions(0, ReturnOptions{LogSize: logSize}, "stopped"); (err != nil) != isBookingStated {
+			t.Errorf("isBookingStated is %t, and the error of the repeated return is %v", isBookingStated, err)
+		}
+		recovered.checkOutcome(lost.signReplacement("replacement", stopped), "has no recorded return")
+	}
+}
+
+// The second listing is the ledger's own, and the payout came back after its booking.
+func TestReturnAfterARepeatedListingCanBeRecordedAgain(t *testing.T) {
+	lost := newService(t).createBank(t, ownBank, ownKeys)
+	returned := lost.signPayout("returned")
+	for range 2 {
+		assert.RequireValue(lost.acceptExactly(AcceptOptions{}, returned))
+	}
+	recovered := lost.copyLedger()
+	logSize := assert.RequireValue(lost.returnWithOptions(0, ReturnOptions{}, "returned"))
+	assert.RequireValue(recovered.returnWithOptions(0, ReturnOptions{LogSize: logSize}, "returned"))
+	recovered.checkOutcome(lost.signReplacement("earlier", returned), "has no recorded return")
+	assert.RequireValue(recovered.recordReturn("returned"))
+	recovered.checkOutcome(lost.signReplacement("later", returned), accepted)
+}
+
+// Every ledger finds an expired payout again, so its omission must not make a recovery repeat a return.
+func TestOmissionAloneHasNoMark(t *testing.T) {
+	b := newService(t).createBank(t, ownBank, ownKeys)
+	assert.RequireValue(b.acceptExactly(AcceptOptions{}, b.signPayout("first")))
+	assert.RequireValue(b.acceptExactly(AcceptOptions{}, b.signPayout("expired", setPayBy("2040-03-01"))))
+	digits := b.getHistoryHash(1)
+	b.now = b.now.AddDate(0, 0, 1)
+	assert.RequireValue(b.acceptExactly(AcceptOptions{UnbookedBatches: []int{2}}))
+	if hash := b.getHistoryHash(1); hash != digits {
+		t.Errorf("the hash is %s, expected %s", hash, digits)
+	}
 }
 
 // The payment system has no mark, and the bank repeats the returns only after its first run.

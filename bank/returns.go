@@ -36,7 +36,7 @@ type ReturnOptions struct {
 	// LogSize is 0 for new returns. To repeat returns after a restore, it is what
 	// GetReturnLogSize gave for them then, so that their replacements stay payable. The ledger
 	// may then lack a payout, whose batch was lost before it was booked, and never hands it over.
-	// If the ledger has listed the payout at a larger size, the return counts only if its batch omits the payout.
+	// If the ledger may have listed the payout since, the return counts only if its batch omits the payout.
 	LogSize uint64
 	// EpochURLs and Timeout are as in AcceptOptions.
 	EpochURLs []string
@@ -55,9 +55,11 @@ func (l *Ledger) RecordReturnsWithOptions(ctx context.Context, options ReturnOpt
 	if err := l.updateIndex(); err != nil {
 		return 0, err
 	}
-	newIDs := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(requestIDs))), l.isReturned)
+	requestIDs = slices.Compact(slices.Sorted(slices.Values(requestIDs)))
+	records := l.buildOtherSizeRecords(requestIDs, options.LogSize)
+	newIDs := slices.DeleteFunc(requestIDs, l.isReturned)
 	if len(newIDs) == 0 {
-		return 0, nil
+		return 0, l.commitRecords(records...)
 	}
 	logOptions := logclient.Options{EpochURLs: options.EpochURLs, Timeout: options.Timeout}
 	state, fetchErr, err := l.followLog(ctx, time.Time{}, logOptions)
@@ -75,7 +77,6 @@ func (l *Ledger) RecordReturnsWithOptions(ctx context.Context, options ReturnOpt
 		return 0, err
 	}
 	defer view.closeLog()
-	var records []record
 	for _, requestID := range newIDs {
 		paid, err := view.findPayment(requestID, time.Time{})
 		if err != nil {
@@ -93,16 +94,16 @@ func (l *Ledger) RecordReturnsWithOptions(ctx context.Context, options ReturnOpt
 			} else if entry == nil {
 				return 0, fmt.Errorf("request_id %q matches the import but is not in the log, so no return is recorded; pass the ID as its receipt has it, with the same letter case and leading zeros", requestID)
 			}
-		} else if listedSize := l.getBatch(paid.batch).listedLogSize; options.LogSize > 0 && options.LogSize < listedSize {
+		} else if options.LogSize > 0 && options.LogSize < l.getBatch(paid.batch).minReturnSize {
 			if paid.batch <= l.lastBooked {
-				return 0, fmt.Errorf("no return is recorded, because request_id %q was paid after it: this ledger lacked the return of log size %d, listed the payout at log size %d, and its batch %d is booked; "+
-					"its replacement would pay twice, so recall the payment, and record a return without --log-size only when the money is back", requestID, options.LogSize, listedSize, paid.batch)
+				return 0, fmt.Errorf("no return is recorded, because request_id %q was paid after it, as far as this ledger can tell: it has listed the payout since the log reached size %d, and its batch %d is booked; "+
+					"its replacement could pay twice, so recall the payment, and record a return without --log-size only when the money is back", requestID, options.LogSize, paid.batch)
 			}
 			change.NeedsOmission = paid.batch
 		}
 		records = append(records, change)
 	}
-	return len(records), l.commitRecords(records...)
+	return len(newIDs), l.commitRecords(records...)
 }
 
 // checkEarlyReturn fails unless a lost ledger can have recorded the return of requestID at logSize.

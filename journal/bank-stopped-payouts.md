@@ -59,7 +59,7 @@ At first a mark left out the returns of omissions, so that a recovery need not r
 
 A bank may not store the mark. So the ledger also compares a repeated return with the log's size at the payout's last listing. Refusing every earlier return would have been simpler,
 but an operator may run `accept` first to test the backup, and must then still be able to stop the payout. So the return is recorded, and lapses if the batch is booked with the payout.
-Equal sizes must pass: in a quiet log, a correct recovery of a booked and returned payout has the same journal. The known issues state that remainder.
+Equal sizes must pass unless [the run listed the batch again](bugs/bank-erased-mark-pays-twice.md): in a quiet log, a correct recovery of a booked and returned payout has the same journal. The known issues state that remainder.
 
 ## How a run finds the void payouts
 

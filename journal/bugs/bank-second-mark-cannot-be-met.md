@@ -1,17 +1,17 @@
-# A return that is repeated without its log size stops a recovered ledger
+# A return that was repeated without its log size stopped a recovered ledger
 
-Status: open. Rank 2.
+Status: fixed. Rank 2.
 
 **Found by** a model that tested the marks of returns on the real programs.
 
-**How it shows.** The stored hash has the mark `+1@50`. After a restore, the operator repeats the return without `--log-size 50`. The command records size 51, and says to append `+1@51`. `accept` then asks for the return at size 50,
-and that command changes nothing. Nothing is paid.
+**How it showed.** The stored hash had the mark `+1@50`. After a restore, the operator repeated the return without `--log-size 50`. The command recorded size 51, and said to append `+1@51`. `accept` then asked for the return at size 50,
+and that command changed nothing. Nothing was paid.
 
-**Cause.** A payout has one return, so no ledger has both marks. `bank return` does not get the stored hash, and so cannot notice the first mark.
+**Cause.** A payout had one return with one size, so no ledger had both marks.
 
-**Not tried.** The command could take that hash and refuse a new size while a mark is not met.
+**Fix.** A return that is repeated with another size counts at that size too. Its position stays, so no further replacement becomes payable. The two sizes may come in either order after a second loss.
+A return that the ledger itself recorded at a smaller size gets no later one: it was never lost, and would stand in for one that was.
 
-**A related gap.** A run lists two batches, and the bank stops a payout of the second. If it then books the first with the hash that the run had printed, it erases the mark, and a restore can pay the debt twice.
-The guide says to discard all listed files, but the command's message named only the second batch. The message now names all unbooked batches and their hashes. That is no guard: such a bank is then one that has stored no mark.
+**Rejected.** `bank return` could take the stored hash, and refuse a new size while a mark is not met. The option could not be required without breaking every script that records a return, and the operator who omits `--log-size` omits it too.
 
-**Test.** `TestReturnThatIsRepeatedWithoutItsLogSizeCanBeCorrected`.
+**Test.** `TestReturnThatIsRepeatedWithoutItsLogSizeCanBeCorrected` fails without the fix. `TestEarlierReturnDoesNotSatisfyTheMarkOfALaterOne` fails without the exception.
