@@ -65,3 +65,8 @@ We kept the last. Delaying the busy answer needs a queue for each connection, an
 
 Large messages from such gateways still fill the links, and the log then stands for about 9 s at a time, as it did before. Pausing the reads of such a connection gave 14 s. We believe that the sockets' buffers took the whole load.
 A later trace found [other causes, and their fixes](full-links.md).
+
+## Separate machines
+
+The runs above were limited by five shared cores, so they cannot show whether the links or the coordination limit a burst. The question for separate machines: with four cores and 100 Mbit/s for each party,
+do forty batches of 15,000 finish within 20 s, at the rate of small batches, while a quiet submitter and a freeze stay fast, and also with two parties down?
