@@ -116,7 +116,7 @@ func TestCreationWaitsForTheRoot(t *testing.T) {
 	c.requireKey(testPrefix+"a", KeyResult{key, AsError(err)})
 }
 
-func TestCreationWithoutARootEndsAsUnknownKey(t *testing.T) {
+func TestCreationWithoutARootEndsAsRetryableUnknownKey(t *testing.T) {
 	c := startClusterWithTimeout(t, 2500*time.Millisecond)
 	c.setRules(protocol.AllParties, protocol.BlockVersion5)
 	c.mutex.Lock()
@@ -124,6 +124,9 @@ func TestCreationWithoutARootEndsAsUnknownKey(t *testing.T) {
 	c.mutex.Unlock()
 	_, err := c.client.CreateKey(t.Context(), testPrefix+"a")
 	requireCode(t, AsError(err), CodeUnknownKey)
+	if !AsError(err).IsRetryable() {
+		t.Errorf("the error %v is final, expected a retryable one", err)
+	}
 }
 
 // The repetition creates the key, so the first refusal would be false.

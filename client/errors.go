@@ -67,6 +67,9 @@ type Error struct {
 	Cause error `json:"-"`
 }
 
+// errRootPending is the Cause of a creation's CodeUnknownKey, which ends without any action of the caller.
+var errRootPending = errors.New("the root key of the namespace is in generation")
+
 // Errorf returns an Error with a formatted detail. The operand of a %w verb
 // becomes its Cause.
 func Errorf(code Code, format string, operands ...any) *Error {
@@ -81,7 +84,8 @@ func (e *Error) Unwrap() error { return e.Cause }
 
 // IsRetryable reports whether repeating the call unchanged can succeed.
 func (e *Error) IsRetryable() bool {
-	return e.Code == CodeOverloaded || e.Code == CodeUnavailable || e.Code == CodeRequestTimeout
+	return e.Code == CodeOverloaded || e.Code == CodeUnavailable || e.Code == CodeRequestTimeout ||
+		e.Code == CodeUnknownKey && errors.Is(e.Cause, errRootPending)
 }
 
 // AsError returns the Error in err's chain, or nil if err is nil. Any other

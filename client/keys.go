@@ -30,7 +30,7 @@ func (c *Client) CreateKey(ctx context.Context, keyID string) (*receipt.Key, err
 // with them. A key that exists keeps its entry, so any call is safe to repeat.
 //
 // An ID outside those namespaces has CodeForbidden, and a new one in a full namespace has
-// CodeLimitExceeded. One whose namespace still lacks its root has CodeUnknownKey, and can be repeated later.
+// CodeLimitExceeded. One whose namespace still lacks its root has CodeUnknownKey, which is retryable here.
 // An error, which is an *Error, means that the call sent nothing.
 func (c *Client) CreateKeys(ctx context.Context, keyIDs []string) ([]KeyResult, error) {
 	if err := checkBatchSize("key_ids", len(keyIDs)); err != nil {
@@ -67,6 +67,9 @@ func convertKeyError(err error) *Error {
 	converted := convertError(err)
 	if converted.Code == CodeUnavailable {
 		return Errorf(CodeUnavailable, "%w; the key may exist or not, so repeat the call", converted.Cause)
+	}
+	if converted.Code == CodeUnknownKey {
+		converted.Cause = errRootPending
 	}
 	return converted
 }

@@ -24,7 +24,6 @@ func TestDerivedKeysBesideLiars(t *testing.T) {
 func (r *run) createKeysBesideLiars() {
 	const prefix = "derived-"
 	r.applyProposal(governance.CreateNamespace(prefix, 10_000), governance.GrantKeys("gateway", []string{prefix + protocol.NamespaceSuffix}))
-	hasRoot := false
 	for _, behavior := range []byzantine.Behavior{byzantine.ForgeReceipts, byzantine.RefuseAndLog, byzantine.SendBadShares} {
 		r.setBehaviors(behavior)
 		creator, signer := r.NewClient(r.t, nil), r.checker.NewClient(r.NewClient(r.t, nil))
@@ -33,16 +32,15 @@ func (r *run) createKeysBesideLiars() {
 			for i := range keyIDs {
 				keyIDs[i] = fmt.Sprintf("%s%s-%d-%d", prefix, behavior, call, i)
 			}
-			cluster.WaitUntil(r.t, "new keys sign beside "+string(behavior), func() error { return r.createAndSign(creator, signer, keyIDs, hasRoot) })
-			hasRoot = true
+			cluster.WaitUntil(r.t, "new keys sign beside "+string(behavior), func() error { return r.createAndSign(creator, signer, keyIDs) })
 		}
 		r.requireEffects(behavior)
 	}
 	r.setBehaviors()
 }
 
-// createAndSign returns a retryable error, and fails the test at a refusal. Until a call has shown that the root exists, a creation may get unknown_key.
-func (r *run) createAndSign(creator *client.Client, signer *history.Client, keyIDs []string, hasRoot bool) (err error) {
+// createAndSign returns a retryable error, and fails the test at a refusal.
+func (r *run) createAndSign(creator *client.Client, signer *history.Client, keyIDs []string) (err error) {
 	recordError := func(keyID string, resultErr *client.Error) {
 		if resultErr == nil {
 			return
@@ -55,9 +53,6 @@ func (r *run) createAndSign(creator *client.Client, signer *history.Client, keyI
 	keys, err := r.checker.CreateKeys(r.t.Context(), creator, keyIDs)
 	requests := make([]client.Request, len(keys))
 	for i, key := range keys {
-		if !hasRoot && key.Err != nil && key.Err.Code == client.CodeUnknownKey {
-			return key.Err
-		}
 		recordError(keyIDs[i], key.Err)
 		request := cluster.NewRequest(0)
 		requests[i] = client.Request{RequestID: request.RequestID, KeyID: keyIDs[i], Message: request.Message}
