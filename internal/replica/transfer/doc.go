@@ -23,9 +23,10 @@
 //     again.
 //
 // The window of open ranges is minRangeWindow, plus the ranges that arrive in two round trips and
-// hostDelayMargin at the recent rate. So it grows until the link or the replica's own
-// processing delays the responses, and a slow link gets a short queue. Envelopes are never
-// compressed together, because the size would tell one submitter about another's messages.
+// the hosts' delay at the recent rate, plus those that the replica is processing. The probes at the start
+// of a catch-up measure that delay. So the window grows until the link delays the responses, and
+// the link gets a short queue. Envelopes are never compressed together, because the size would
+// tell one submitter about another's messages.
 //
 // # Blocks or a snapshot
 //

@@ -39,6 +39,8 @@ func (s *Service) FetchEnvelopes(ctx context.Context, locations []protocol.Envel
 // RunRangeWork calls work, which decodes or prepares a range, on one of the cores that the chain leaves free.
 // The scheduler has no priorities, so a serial stage would otherwise queue behind a whole window of ranges after each wait.
 func (s *Service) RunRangeWork(work func()) {
+	s.rangeWorkCount.Add(1)
+	defer s.rangeWorkCount.Add(-1)
 	s.rangePermits <- struct{}{}
 	defer func() { <-s.rangePermits }()
 	work()

@@ -40,6 +40,8 @@ type peer struct {
 	measuredAt time.Time
 	// leastRoundTrip is the shortest time of a response on conn, at most maxSample, or 0 before the first.
 	leastRoundTrip time.Duration
+	// hostDelay is the excess over leastRoundTrip of the last probe that no range can have delayed.
+	hostDelay time.Duration
 }
 
 type openRequest struct {
@@ -161,6 +163,9 @@ func (s *Service) deliverResponse(party protocol.PartyID, response *wire.StoreRe
 	p.open = p.open[1:]
 	sample := min(now.Sub(request.sentAt), p.leastRoundTrip+maxSample)
 	p.leastRoundTrip = min(cmp.Or(p.leastRoundTrip, sample), sample)
+	if request.replies == nil && s.countRecentRanges(now) < 1 {
+		p.hostDelay = sample - p.leastRoundTrip
+	}
 	// The earlier estimate counts for half, and for less once it is old.
 	p.setLatency(now, sample+time.Duration(p.getWeight(now)/2*float64(p.latency-sample)))
 	request.sendReply(reply{party, response})

@@ -37,6 +37,8 @@ type Service struct {
 	requesters sync.Map
 	// rangePermits has an element for each running call of RunRangeWork.
 	rangePermits chan struct{}
+	// rangeWorkCount is the number of waiting and running calls of RunRangeWork.
+	rangeWorkCount atomic.Int64
 	// blockedCount is the number of open calls of ReportBlocked.
 	blockedCount atomic.Int64
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -15,9 +16,9 @@ const (
 	MaxRangeWindow = 256
 )
 
-// hostDelayMargin is the part of a range's latency that busy hosts may add without shrinking the window.
+// maxHostDelay bounds the part of a range's latency that busy hosts may add without shrinking the window.
 // A smaller window does not shorten such delays, so the rate would fall with it while the link is idle.
-const hostDelayMargin = 100 * time.Millisecond
+const maxHostDelay = 80 * time.Millisecond
 
 // rangeCounter is the number of fetched ranges, in which each range's weight decays
 // exponentially. By Little's law, that many ranges are open if each takes the time constant.
@@ -34,33 +35,42 @@ func (c *rangeCounter) addRange(now time.Time, timeConstant time.Duration) {
 	c.count, c.updatedAt = c.getCount(now, timeConstant)+1, now
 }
 
-// GetRangeWindow returns the number of calls of FetchEnvelopes that should be open: minRangeWindow,
-// and those that complete in one target latency at the recent rate. So the window grows exponentially
-// while responses take less than that, and settles once the link or the caller delays them for as long.
+// GetRangeWindow returns the number of ranges that should be open: minRangeWindow, those that arrive in one target
+// latency at the recent rate, and those that have arrived and are in RunRangeWork. So the window grows exponentially
+// while responses take less than that latency, and settles once the link delays them for as long.
 func (s *Service) GetRangeWindow() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return min(minRangeWindow+int(s.fetchedRanges.getCount(time.Now(), s.getTargetLatency())), MaxRangeWindow)
+	return min(minRangeWindow+int(s.countRecentRanges(time.Now()))+int(s.rangeWorkCount.Load()), MaxRangeWindow)
+}
+
+func (s *Service) countRecentRanges(now time.Time) float64 {
+	return s.fetchedRanges.getCount(now, s.getTargetLatency())
 }
 
 // getTargetLatency leaves room for the retransmissions of a lossy path, each of which delays
 // all later responses of its peer by a round trip.
 func (s *Service) getTargetLatency() time.Duration {
-	return s.getPathRoundTrip()*2 + hostDelayMargin
+	hostDelay := s.getThirdLowest(func(p *peer) time.Duration { return p.hostDelay })
+	return s.getPathRoundTrip()*2 + health.SchedulingMargin + min(hostDelay, maxHostDelay)
 }
 
-// getPathRoundTrip returns the third-lowest of the peers' least round trips, which two faulty peers
-// cannot move outside the range of the honest ones. It is 0 until three peers have answered.
 func (s *Service) getPathRoundTrip() time.Duration {
-	roundTrips := make([]time.Duration, 0, len(s.peers))
+	return s.getThirdLowest(func(p *peer) time.Duration { return p.leastRoundTrip })
+}
+
+// getThirdLowest returns a value of the peers that two faulty ones cannot move outside the range
+// of the honest ones. It is 0 until three peers have answered.
+func (s *Service) getThirdLowest(getValue func(*peer) time.Duration) time.Duration {
+	values := make([]time.Duration, 0, len(s.peers))
 	for i := range s.peers {
-		if roundTrip := s.peers[i].leastRoundTrip; roundTrip > 0 {
-			roundTrips = append(roundTrips, roundTrip)
+		if p := &s.peers[i]; p.leastRoundTrip > 0 {
+			values = append(values, getValue(p))
 		}
 	}
-	if len(roundTrips) < protocol.WeakQuorum {
+	if len(values) < protocol.WeakQuorum {
 		return 0
 	}
-	slices.Sort(roundTrips)
-	return roundTrips[protocol.MaxFaulty]
+	slices.Sort(values)
+	return values[protocol.MaxFaulty]
 }

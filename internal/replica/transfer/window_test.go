@@ -43,8 +43,9 @@ func TestWindowFillsTheLinkWithABoundedQueue(t *testing.T) {
 			receiveResponses(service, link.roundTrip)
 			// Two faulty peers report a distance that would allow a long queue.
 			service.peers[1].leastRoundTrip, service.peers[2].leastRoundTrip = maxSample, maxSample
+			service.peers[1].hostDelay, service.peers[2].hostDelay = maxSample, maxSample
 			utilization, queueDelay := simulateLink(service, link.roundTrip, link.transferTime, link.duration)
-			maxQueueDelay := link.roundTrip + 100*time.Millisecond + minRangeWindow*link.transferTime
+			maxQueueDelay := link.roundTrip + 20*time.Millisecond + minRangeWindow*link.transferTime
 			if utilization < 0.95 || queueDelay > maxQueueDelay {
 				t.Errorf("%s: the utilization is %.2f with a queue of %s, expected at least 0.95 with at most %s", name, utilization, queueDelay, maxQueueDelay)
 			}
@@ -56,14 +57,45 @@ func TestWindowFillsTheLinkWithABoundedQueue(t *testing.T) {
 	}
 }
 
-// Busy hosts delay each range, whatever the window.
+// Busy hosts delay each probe and each range, whatever the window.
 func TestWindowKeepsTheRateOnBusyHosts(t *testing.T) {
 	const roundTrip, hostDelay, transferTime = 30 * time.Millisecond, 80 * time.Millisecond, 560 * time.Microsecond
 	synctest.Test(t, func(t *testing.T) {
 		service := New(discardLogger, nil)
-		receiveResponses(service, roundTrip)
+		receiveResponses(service, roundTrip, roundTrip+hostDelay)
 		if utilization, _ := simulateLink(service, roundTrip+hostDelay, transferTime, 4*time.Second); utilization < 0.95 {
 			t.Errorf("the utilization of 1 Gbit/s is %.2f, expected at least 0.95", utilization)
+		}
+	})
+}
+
+func TestProbesBehindRangesDoNotWidenTheWindow(t *testing.T) {
+	const roundTrip, transferTime = 30 * time.Millisecond, 5600 * time.Microsecond
+	synctest.Test(t, func(t *testing.T) {
+		service := New(discardLogger, nil)
+		receiveResponses(service, roundTrip)
+		_, queueDelay := simulateLink(service, roundTrip, transferTime, time.Second)
+		receiveResponses(service, roundTrip+queueDelay)
+		if actual := service.getTargetLatency(); actual != 2*roundTrip+20*time.Millisecond {
+			t.Errorf("the target latency is %s after probes that waited %s for the link, expected two round trips and 20 ms", actual, queueDelay)
+		}
+	})
+}
+
+func TestRangesThatWaitForACoreLeaveTheWindowOpen(t *testing.T) {
+	const arrivedCount = 40
+	synctest.Test(t, func(t *testing.T) {
+		service := New(discardLogger, nil)
+		released := make(chan struct{})
+		for range arrivedCount {
+			go service.RunRangeWork(func() { <-released })
+		}
+		synctest.Wait()
+		busyWindow := service.GetRangeWindow()
+		close(released)
+		synctest.Wait()
+		if idleWindow := service.GetRangeWindow(); busyWindow != minRangeWindow+arrivedCount || idleWindow != minRangeWindow {
+			t.Errorf("the window is %d beside %d arrived ranges and then %d, expected %d and %d", busyWindow, arrivedCount, idleWindow, minRangeWindow+arrivedCount, minRangeWindow)
 		}
 	})
 }
