@@ -29,6 +29,7 @@ With the first round skipped, `obstruct-transfers` needed one round and `forge-r
 ## Logs
 
 A failed cluster test or benchmark kept its logs only with `-artifacts`, which nobody passes before a rare failure. It now always copies them to a temporary directory.
+A later check found three gaps, which are closed: a cluster that failed to start, the servers that the membership and fixture tests start themselves, and `custody dev`. The vote logs are kept too.
 
 ## Left as they are
 

@@ -3,11 +3,8 @@ package cluster
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"io"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -82,6 +79,7 @@ func Start(t testing.TB, options devnet.Options) *Cluster {
 	options.Logger = cmp.Or(options.Logger, newLogger(t))
 	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
 	defer cancel()
+	KeepLogsOnFailure(t, options.Directory)
 	network, err := devnet.Start(ctx, options)
 	RequireNoError(t, err)
 	t.Cleanup(func() {
@@ -92,9 +90,6 @@ func Start(t testing.TB, options devnet.Options) *Cluster {
 			for _, process := range network.ListProcesses() {
 				t.Logf("end of the log of %s:\n%s", process.Name, process.ReadLogTail())
 			}
-			keptDirectory := filepath.Join(os.TempDir(), "custody-failed-"+rand.Text())
-			RequireNoError(t, os.CopyFS(keptDirectory, os.DirFS(filepath.Dir(network.Gateway.LogFile))))
-			t.Logf("the whole logs are in %s", keptDirectory)
 		}
 	})
 	return &Cluster{network, NewEndpoint(t, network.GetManifest())}

@@ -1,8 +1,12 @@
 package cluster
 
 import (
+	"crypto/rand"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"regexp"
 	"testing"
 
@@ -51,4 +55,24 @@ func (l FollowedLogs) CheckNoMatch(forbidden *regexp.Regexp) error {
 		}
 	}
 	return nil
+}
+
+// KeepLogsOnFailure copies the log files below directory to a lasting temporary directory, if the test fails.
+// Call it before the processes start, so that it covers a failure of their start and of their stop.
+func KeepLogsOnFailure(t testing.TB, directory string) {
+	t.Cleanup(func() {
+		if !t.Failed() {
+			return
+		}
+		keptDirectory := filepath.Join(os.TempDir(), "custody-failed-"+rand.Text())
+		RequireNoError(t, fs.WalkDir(os.DirFS(directory), ".", func(path string, _ fs.DirEntry, err error) error {
+			if err != nil || filepath.Ext(path) != ".log" {
+				return nil //nolint:nilerr // An unreadable directory must not lose the other logs.
+			}
+			data, err := os.ReadFile(filepath.Join(directory, path))
+			keptPath := filepath.Join(keptDirectory, path)
+			return errors.Join(err, os.MkdirAll(filepath.Dir(keptPath), 0o700), os.WriteFile(keptPath, data, 0o600))
+		}))
+		t.Logf("the whole logs of %s are in %s", directory, keptDirectory)
+	})
 }

@@ -29,6 +29,7 @@ func startDev(t *testing.T, directory string, basePort int, flags ...string) *de
 		Name: "dev", LogFile: filepath.Join(t.TempDir(), "dev.log"),
 		Command: cluster.NewCommand(t, append([]string{"dev", "--dir", directory, "--base-port", strconv.Itoa(basePort)}, flags...)...).Arguments,
 	}
+	cluster.KeepLogsOnFailure(t, directory)
 	cluster.RequireNoError(t, dev.Start())
 	t.Cleanup(func() {
 		if err := dev.Stop(); err != nil || t.Failed() {

@@ -205,6 +205,7 @@ func waitForPorts(t *testing.T, basePort int) {
 func (c *upgradedCluster) startServer(role, subdirectory string) *devnet.Process {
 	path := filepath.Join(c.directory, subdirectory, role)
 	process := &devnet.Process{Name: subdirectory + " " + role, LogFile: path + ".log", Command: []string{cluster.GetBinary(c.t), role, "--config", path + ".toml"}}
+	cluster.KeepLogsOnFailure(c.t, filepath.Dir(path))
 	cluster.RequireNoError(c.t, process.Start())
 	c.t.Cleanup(func() {
 		if c.t.Failed() {

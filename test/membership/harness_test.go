@@ -95,6 +95,7 @@ func (f *fixture) startServer(role, directory string) *devnet.Process {
 	if role == "signer" {
 		process.Command = append(process.Command, "--cores", "4")
 	}
+	cluster.KeepLogsOnFailure(f.t, directory)
 	cluster.RequireNoError(f.t, process.Start())
 	f.t.Cleanup(func() {
 		if f.t.Failed() && (process.IsRunning() || role == "replica") {
