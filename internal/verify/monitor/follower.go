@@ -85,9 +85,9 @@ type keyFollower struct {
 	// stallTimeout is how long a wait for reloadTask lasts without new data.
 	stallTimeout time.Duration
 	// files belongs to reloadTask, except for the sets of IDs, which mutex guards.
-	files   merchantFiles
-	savedAt time.Time
-	saveErr error
+	files     merchantFiles
+	saveDueAt time.Time
+	saveErr   error
 	// savedHashes is the content of outcomes.json, and requiredHashes the part of it that the saved keys.json needs.
 	savedHashes, requiredHashes map[string]messageHash
 

@@ -17,8 +17,10 @@ const (
 	keysVersion                = 3
 	keysVersionWithoutSegments = 2
 	keysFileName               = "keys.json"
-	// keysSaveInterval bounds the work that a crash repeats.
-	keysSaveInterval = 10 * time.Second
+	// keysSaveInterval bounds the work that a crash repeats. A save stops the reading, so the
+	// next one also waits for saveIntervalFactor times its duration.
+	keysSaveInterval   = 10 * time.Second
+	saveIntervalFactor = 4
 	// earlierUncomparedLimit is the length to which the releases without segments cut savedKeys.Uncompared.
 	earlierUncomparedLimit = 100_000
 )
@@ -111,7 +113,10 @@ func (s *savedKeys) checkIntegrity() error {
 func (f *keyFollower) saveKeys(directory *stateDirectory) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.savedAt = time.Now()
+	startedAt := time.Now()
+	defer func() {
+		f.saveDueAt = time.Now().Add(max(keysSaveInterval, saveIntervalFactor*time.Since(startedAt)))
+	}()
 	f.hasUnsavedContradiction.Store(false)
 	if directory == nil || f.emitErr != nil {
 		return

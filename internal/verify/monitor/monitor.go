@@ -218,7 +218,7 @@ func (m *Monitor) Run(ctx context.Context, interval time.Duration, emit func(*Re
 			waitCtx, cancelWait := context.WithTimeout(ctx, interval/2)
 			defer cancelWait()
 			m.follower.waitForTasks(waitCtx)
-			if m.follower.saveErr != nil || time.Since(m.follower.savedAt) > keysSaveInterval {
+			if m.follower.saveErr != nil || time.Now().After(m.follower.saveDueAt) {
 				m.follower.saveKeys(m.directory)
 			}
 		})
