@@ -15,9 +15,11 @@ func (c *Cluster) describePlannedWork(acknowledgedLoss string) string {
 	loss, isLost := c.findLoss()
 	isAcknowledged := isLost && acknowledgedLoss == formatLoss(loss)
 	allowsRestart, isRefreshing := true, false
+	outdated := c.AssessReadiness(c.GetRulesVersion()).Outdated
 	for _, party := range c {
 		report := party.Report
-		isHealthy := report != nil && report.Problems.FindProblem(party.Party).Cause == "" && report.Ready && report.Recovery == status.RecoveryRejoined
+		isHealthy := report != nil && report.Problems.FindProblem(party.Party).Cause == "" && report.Ready && report.Recovery == status.RecoveryRejoined &&
+			!outdated.Contains(party.Party)
 		if !isHealthy || !report.Complete && !isAcknowledged {
 			incomplete = incomplete.With(party.Party)
 		}

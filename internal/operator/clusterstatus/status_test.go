@@ -89,6 +89,21 @@ func TestPlannedWorkWaitsForOldMessages(t *testing.T) {
 	}
 }
 
+// Such a signer can lack shares, or refuse the entries of the active rules.
+func TestPlannedWorkWaitsForAnOutdatedSigner(t *testing.T) {
+	var cluster Cluster
+	for i := range cluster {
+		cluster[i].Party = protocol.PartyID(i + 1)
+		cluster[i].Report = &status.Report{Ready: true, Recovery: "rejoined", Complete: true, RulesVersion: protocol.BlockVersion5, SupportedRulesVersion: protocol.BlockVersion5}
+	}
+	for supported, expected := range map[uint8]string{protocol.BlockVersion5: "may start", protocol.BlockVersion4: "must wait for party-3"} {
+		cluster[2].Report.SupportedRulesVersion = supported
+		if text := cluster.FormatText(""); !strings.Contains(text, "\nPlanned work "+expected+".\n") {
+			t.Errorf("the output for a signer of version %d lacks %q:\n%s", supported, expected, text)
+		}
+	}
+}
+
 func TestPlannedWorkWaitsForRefresh(t *testing.T) {
 	for epoch, expected := range []string{"Planned work may start.", "Planned work must wait for the end of the refresh."} {
 		var cluster Cluster
