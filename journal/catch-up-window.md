@@ -58,6 +58,17 @@ Each row is one party with two others down, in one or two runs. The noise is abo
 
 A longer target gains little, and lengthens the queue on a slow link. Two round trips leave room for the retransmissions, each of which delays all later responses of its peer.
 
+## Busy hosts
+
+A busy host delays each range whatever the window, so a target of two round trips and 20 ms [let the window collapse](bugs/catch-up-window-on-busy-hosts.md). The latency of a range alone cannot tell that delay from the queue of a full link.
+
+| Option | Result |
+|---|---|
+| A margin of 100 ms | It was the first fix. The simulated queue on 100 Mbit/s rose from at most 72 ms to 144. |
+| Widen the window until the rate stops growing | Not built. A real rate varies by more than the plateau's threshold, so the window would mostly be wide. |
+| The kernel's round trip, which has no scheduling delay | Not built. Each of 16 stripes gets about two samples a second, and a proxy hides the link. |
+| The excess of the probes that start a catch-up, up to 80 ms, and a count of the ranges that wait for a core | Chosen. No range can have delayed those probes, and they include both hosts. It is one sample of each peer, so a host that becomes busy later counts only through its waiting ranges. |
+
 ## The servers' budget
 
 With five parties up, the budget is the next limit. Its floor of 4 MiB/s gives each of a pair 10 MB/s from five servers, which is no more than the old window allowed. It should grow from there, but the round trips of consensus rose by 10 to 15 ms when the
