@@ -83,6 +83,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [What the fixes after the third version cost together](cost-of-the-fixes.md)
 - [One budget for the gateway's calls and connections](gateway-memory.md)
 - [One set of checks for files and the API](shared-payout-checks.md)
+- [Telling a missing ID from a random one](random-request-ids.md)
 - [A history hash that a successor can verify](bank-history-hash.md)
 - [Which payout a return means](bank-returns.md)
 - [Stopping a payout of an unbooked batch](bank-stopped-payouts.md)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/charmap"
@@ -62,13 +61,13 @@ func mayContainMarker(id string) bool {
 func CheckMissingID(id string) error {
 	isFiller := len(id) >= len("XXX") && strings.Trim(id, "0Xx{-}") == ""
 	// PHP, Ruby and the shell format a missing value as nothing, which leaves only the prefix.
-	isBarePrefix := strings.TrimRight(id, "-_:/") != id && (!hasIrregularPart(id) || !strings.ContainsFunc(id, unicode.IsDigit) && !isRandomToken(id))
+	isBarePrefix := strings.TrimRight(id, "-_:/") != id && !isInRandomToken(id, len(id)-1, len(id))
 	switch {
 	case isFiller, account.IsPlaceholder(id):
 		return newChangedIDError(id, "marks a missing value")
 	case isBarePrefix:
 		return newChangedIDError(id, "ends with a separator, so its number is missing")
-	case strings.Contains(id, nilUUID), mayContainMarker(id) && (missingPartSyntax().MatchString(id) || shortMarkerSyntax().MatchString(id) && !isRandomToken(id)):
+	case strings.Contains(id, nilUUID), mayContainMarker(id) && (missingPartSyntax().MatchString(id) || matchesOutsideRandomToken(shortMarkerSyntax(), id)):
 		return newChangedIDError(id, "contains a program's marker of a missing value")
 	}
 	return nil

@@ -103,3 +103,54 @@ func TestRandomIDsAreRarelyTakenForMissingValues(t *testing.T) {
 		t.Errorf("%d of %d random IDs have an objection, expected at most 5", objectedCount, idCount)
 	}
 }
+
+func TestRandomIDThatEndsLikeAMissingValueHasNoObjection(t *testing.T) {
+	const base62, idCount = digits + lowerLetters + upperLetters, 1000
+	random := rand.New(rand.NewChaCha8([32]byte{}))
+	for _, generator := range []struct {
+		prefix, alphabet, ending string
+		length                   int
+	}{
+		{"", base62 + "-_", "-", 11}, {"", base62 + "-_", "_", 16}, {"", base62 + "+/", "/", 16}, {"", base62 + "-_", "_NaN", 21},
+		{"payout-", base62 + "-_", "-", 12}, {"payout", base62 + "-_", "_", 12}, {"po:", base62 + "-_", "-", 21},
+		{"", digits + lowerLetters, "null", 24}, {"po_", base62, "None", 27}, {"", upperLetters + "234567", "NULL", 26},
+	} {
+		for range idCount {
+			id := []byte(generator.prefix)
+			for range generator.length - len(generator.ending) {
+				id = append(id, generator.alphabet[random.IntN(len(generator.alphabet))])
+			}
+			if err := CheckMissingID(string(id) + generator.ending); err != nil {
+				t.Errorf("%+v: %v", generator, err)
+				break
+			}
+		}
+	}
+}
+
+func TestPrefixWithoutItsNumberIsNoID(t *testing.T) {
+	checkValues(t, "request_id", []string{"AirBnbPayOut-", "HRPayroll-", "withdrawal_", "acme-disbursal-", "2027-01-08-", "INV/2027/", "ACME-EUR-",
+		"0f8fad5b-d9cb-469f-a165-70867728950e-", "acme:settlement-NaN", "Xk3vQ9aZb1LmN0pq:nan", "Xk3vQ9aZb1LmN0pq:"}, nil)
+}
+
+func FuzzCheckRequestID(f *testing.F) {
+	for _, id := range []string{"payout-", "--Xk3vQ9aZb1LmN0pq_7R", "é-nan:", ":total:", "a.NaN=|nil", strings.Repeat("a-", maxTokenLength)} {
+		f.Add(id)
+	}
+	f.Fuzz(func(t *testing.T, id string) {
+		if id != "" && CheckMissingID(id) != nil && CheckRequestID(id) == nil {
+			t.Errorf("the ID %q has an objection from the gateway, but none in a file", id)
+		}
+		_ = CheckFirstCell(id)
+	})
+}
+
+func BenchmarkCheckMissingID(b *testing.B) {
+	for name, id := range map[string]string{"UUID": "0f8fad5b-d9cb-469f-a165-70867728950e", "last separator": "kXq_Zr-bTwYhLpAaRnQv-", "longest": strings.Repeat("r", 127) + "-"} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				_ = CheckMissingID(id)
+			}
+		})
+	}
+}
