@@ -56,3 +56,7 @@ These single runs had a cluster, a gateway and its callers on five cores. The ca
 
 That cap counts all writable mappings, which reached 2,160 MiB. They include the ballast of 128 MiB, which is never touched, and the pages that the runtime has returned. So it is stricter than a limit on resident memory.
 The last row had 1,722 MiB and survived the cap before a call kept the receipts of its conflicts. No run had a limit on resident memory.
+
+## Uploads
+
+Other shapes of load found [memory that no call was charged for](bugs/gateway-uploads-exceed-their-charge.md): the elements of a body that has not ended, and the decoder's buffer.

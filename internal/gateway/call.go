@@ -40,11 +40,15 @@ type call struct {
 	// signer is nil for a caller without a valid token.
 	signer *scopedSigner
 	// callers and group are set once the token has permitted the route.
-	callers    *callerTable
-	group      tokens.RouteGroup
-	readBytes  int64
-	readErr    error
-	admittedAt time.Time
+	callers   *callerTable
+	group     tokens.RouteGroup
+	readBytes int64
+	readErr   error
+	// bodyCharge is the part of the reservation that is for the body and the decoder's buffer.
+	bodyCharge int64
+	// decodedCount is the number of list elements so far, of which chargedCount have decodedSize in the reservation.
+	decodedCount, chargedCount int
+	admittedAt                 time.Time
 	// requestCount is set by admitCall.
 	requestCount int
 	isAnonymous  bool
@@ -93,23 +97,36 @@ func (c *call) Read(buffer []byte) (count int, err error) {
 }
 
 func (c *call) readWithinLimits(buffer []byte) (int, error) {
+	// The read can wait for the caller, so all that the decoder holds is charged first. Its buffer grows ahead of a large value.
+	if c.decodedCount > c.chargedCount || len(buffer) > maxPooledInput {
+		if err := c.reserveUpload(int64(len(buffer))); err != nil {
+			return 0, err
+		}
+	}
 	count, err := c.request.Body.Read(buffer)
 	c.readBytes += int64(count)
 	c.recordProgress(count)
 	if c.readBytes > maxBodySize {
 		return 0, errBodyTooLarge
 	}
-	if err := c.reserveBytes(int64(count)); err != nil {
+	if err := c.reserveUpload(c.readBytes); err != nil {
 		return 0, err
 	}
 	return count, err
+}
+
+// reserveUpload charges the elements that have been decoded, and raises bodyCharge to byteCount.
+func (c *call) reserveUpload(byteCount int64) error {
+	addedBytes := max(byteCount-c.bodyCharge, 0) + int64(c.decodedCount-c.chargedCount)*decodedSize
+	c.bodyCharge, c.chargedCount = max(c.bodyCharge, byteCount), c.decodedCount
+	return c.reserveBytes(addedBytes)
 }
 
 // admitCall ends the upload, whose error is decodeErr. After it succeeds, no other
 // caller can interrupt the call while it waits for the parties.
 func (c *call) admitCall(resultCount int, decodeErr error) error {
 	c.endTransfer()
-	if err := cmp.Or(decodeErr, c.reserveBytes(int64(resultCount)*resultSize)); err != nil {
+	if err := cmp.Or(decodeErr, c.reserveBytes(max(int64(resultCount)*resultSize-int64(c.chargedCount)*decodedSize, 0))); err != nil {
 		return c.discardBody(err)
 	}
 	if limiter := findLimiter(c.request); limiter != nil {

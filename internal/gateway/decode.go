@@ -94,7 +94,10 @@ func decodeList(body io.Reader, listName string, isStrict bool, approvals *[]*cl
 	if err := expectToken(decoder, '{', "body must be a JSON object"); err != nil {
 		return err
 	}
-	hasList, hasApprovals, elementCount := false, false, 0
+	hasList, hasApprovals, elementCount := false, false, new(int)
+	if c, isCall := body.(*call); isCall {
+		elementCount = &c.decodedCount
+	}
 	for decoder.PeekKind() != '}' {
 		name, err := readName(decoder)
 		switch {
@@ -115,7 +118,7 @@ func decodeList(body io.Reader, listName string, isStrict bool, approvals *[]*cl
 			err = client.Errorf(client.CodeInvalidRequest, "%s occurs more than once", listName)
 		default:
 			hasList = true
-			elementCount, err = readElements(decoder, listName, readElement)
+			err = readElements(decoder, listName, elementCount, readElement)
 		}
 		if err != nil {
 			return err
@@ -124,26 +127,27 @@ func decodeList(body io.Reader, listName string, isStrict bool, approvals *[]*cl
 	if _, err := decoder.ReadToken(); err != nil {
 		return err
 	}
-	if elementCount == 0 {
+	if *elementCount == 0 {
 		return client.Errorf(client.CodeInvalidRequest, "%s is missing or empty, expected 1 to %d elements", listName, client.MaxBatchSize)
 	}
 	return expectEnd(decoder)
 }
 
-func readElements(decoder *jsontext.Decoder, listName string, readElement func(*jsontext.Decoder) error) (count int, err error) {
+// readElements increments count after each element.
+func readElements(decoder *jsontext.Decoder, listName string, count *int, readElement func(*jsontext.Decoder) error) error {
 	if err := expectToken(decoder, '[', listName+" must be an array"); err != nil {
-		return 0, err
+		return err
 	}
-	for ; decoder.PeekKind() != ']'; count++ {
+	for ; decoder.PeekKind() != ']'; *count++ {
 		if err := readElement(decoder); err != nil {
-			return 0, err
+			return err
 		}
-		if count == client.MaxBatchSize {
-			return 0, client.Errorf(client.CodeTooLarge, "%s has more than %d elements", listName, client.MaxBatchSize)
+		if *count == client.MaxBatchSize {
+			return client.Errorf(client.CodeTooLarge, "%s has more than %d elements", listName, client.MaxBatchSize)
 		}
 	}
-	_, err = decoder.ReadToken()
-	return count, err
+	_, err := decoder.ReadToken()
+	return err
 }
 
 // readRequest consumes one value. problem concerns only that value, and err the

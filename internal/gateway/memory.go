@@ -23,6 +23,8 @@ const (
 	// results, apart from the messages.
 	callSize   = 4 << 10
 	resultSize = 2 << 10
+	// decodedSize is the part of resultSize that an element takes while the rest of its body arrives.
+	decodedSize = 512
 	// fieldSize estimates the memory of a header field apart from its text. callSize covers includedHeaderSize of both.
 	fieldSize          = 100
 	includedHeaderSize = 2 << 10
@@ -49,12 +51,12 @@ var errMemoryFull = client.Errorf(client.CodeOverloaded, "calls in progress fill
 //
 // Calls share totalLimit with the connections. They take it from the unused ones, which are closed.
 type memoryBudget struct {
-	limit, totalLimit int64
+	totalLimit int64
 	// connections is set by shareBudget.
 	connections atomic.Pointer[connectionTable]
 
-	mutex         sync.Mutex // guards the fields below, and those of every reservation
-	reservedBytes int64
+	mutex                sync.Mutex // guards the fields below, and those of every reservation
+	limit, reservedBytes int64
 	// exemptBytes is the sum of the reservations' exemptBytes.
 	exemptBytes int64
 	// transfers holds each *reservation that waits for its caller, oldest first.
@@ -91,10 +93,7 @@ func (r *reservation) getCallSize() int64 {
 func (r *reservation) reserveBytes(byteCount int64) error {
 	b := r.budget
 	var evicted []*reservation
-	limit, connections, callBytes := b.limit, b.connections.Load(), int64(0)
-	if connections != nil {
-		limit = min(limit, connections.callLimit.Load())
-	}
+	connections, callBytes := b.connections.Load(), int64(0)
 	// An HTTP/2 deadline waits for its connection, so it is set after the mutex is released.
 	defer func() {
 		for _, other := range evicted {
@@ -106,6 +105,10 @@ func (r *reservation) reserveBytes(byteCount int64) error {
 	}()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	limit := b.limit
+	if connections != nil {
+		limit = min(limit, connections.callLimit.Load())
+	}
 	if r.reservedBytes+byteCount > maxSmallReservation {
 		limit -= limit / headroomDivisor
 	}

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -128,4 +129,36 @@ func TestResponseThatIsTooSlowToFinishIsEvicted(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestStalledUploadStaysWithinItsCharge(t *testing.T) {
+	const elementCount = client.MaxBatchSize - 1
+	for name, c := range map[string]struct{ path, bodyStart string }{
+		"empty payouts":   {"/v1/payouts", `{"payouts":[` + strings.Repeat("{},", elementCount)},
+		"valid payouts":   {"/v1/payouts", `{"payouts":[` + strings.Repeat(formatPayout("a")+",", elementCount/10)},
+		"empty requests":  {"/v1/sign-batch", `{"requests":[` + strings.Repeat("{},", elementCount)},
+		"invalid key IDs": {"/v1/keys", `{"key_ids":[` + strings.Repeat("7,", elementCount)},
+		// The decoder has just doubled its buffer to 16 MiB.
+		"large value": {"/v1/sign", `{"a":"` + strings.Repeat("a", 13<<19)},
+	} {
+		handler, bodyStart := newPayoutHandler(echoSigner{}, firstSecret), strings.NewReader(c.bodyStart)
+		heapBefore, heldBytes, chargedBytes := measureLiveBytes(), int64(0), int64(0)
+		stall := hookReader(func() {
+			heldBytes, chargedBytes = measureLiveBytes()-heapBefore, callWeight*handler.memory.getReservedBytes()
+		})
+		// The small reads are those of a socket.
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, c.path, io.MultiReader(chunkReader{bodyStart}, stall))
+		request.Header.Set("Authorization", "Bearer "+testToken)
+		handler.ServeHTTP(httptest.NewRecorder(), request)
+		if heldBytes > chargedBytes || chargedBytes == 0 {
+			t.Errorf("%s: the stalled call holds %d bytes, and is charged %d", name, heldBytes, chargedBytes)
+		}
+	}
+}
+
+// chunkReader returns at most minProgressSize bytes from each read.
+type chunkReader struct{ io.Reader }
+
+func (r chunkReader) Read(buffer []byte) (int, error) {
+	return r.Reader.Read(buffer[:min(len(buffer), minProgressSize)])
 }
