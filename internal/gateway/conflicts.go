@@ -23,21 +23,57 @@ func (p *privatePayout) useSecret(secret *config.BlindingSecret) {
 	_ = p.buildMessage(p.parseMessage(), secret)
 }
 
-// startResolution runs resolveConflicts beside the call's later rounds, which keep seeing the conflicts.
-// finishResolution waits for it, and then updates payouts.
-func (c *call) startResolution(ctx context.Context, payouts []*privatePayout, secrets []config.BlindingSecret, payoutCount int) (finishResolution func()) {
-	copies := make([]*privatePayout, len(payouts))
+// resolution runs resolveConflicts on copies of payouts, so the call's later rounds keep seeing the conflicts.
+type resolution struct {
+	payouts, copies []*privatePayout
+	resolver        sync.WaitGroup
+}
+
+func (c *call) startResolution(ctx context.Context, payouts []*privatePayout, secrets []config.BlindingSecret, payoutCount int) *resolution {
+	r := &resolution{payouts: payouts, copies: make([]*privatePayout, len(payouts))}
 	for i, p := range payouts {
-		copies[i] = new(*p)
+		r.copies[i] = new(*p)
 	}
-	var resolver sync.WaitGroup
-	resolver.Go(func() { c.resolveConflicts(ctx, copies, secrets, payoutCount) })
-	return func() {
-		resolver.Wait()
-		for i, p := range payouts {
-			*p = *copies[i]
+	r.resolver.Go(func() { c.resolveConflicts(ctx, r.copies, secrets, payoutCount) })
+	return r
+}
+
+// resolutionSet holds the unfinished resolutions of a call.
+type resolutionSet []*resolution
+
+// postponeReplacements withdraws the check of each of checked whose first payout is archived, if a resolution may yet get its receipt.
+func (s *resolutionSet) postponeReplacements(checked []*privatePayout) {
+	replacements := selectPayouts(checked, func(p *privatePayout) bool {
+		return p.isUnanswered() && p.first.Err != nil && p.first.Err.Code == client.CodeArchived
+	})
+	if len(replacements) == 0 {
+		return
+	}
+	isResolving := map[string]bool{}
+	for _, r := range *s {
+		for _, p := range r.payouts {
+			isResolving[p.RequestID] = true
 		}
 	}
+	for _, p := range replacements {
+		if isResolving[p.replacesID] {
+			p.isChecked, p.awaitsResolution = false, true
+		}
+	}
+}
+
+// finishResolutions waits for the resolutions, and updates payouts, which are all those of the call.
+func (s *resolutionSet) finishResolutions(payouts []*privatePayout) {
+	for _, r := range *s {
+		r.resolver.Wait()
+		for i, p := range r.payouts {
+			*p = *r.copies[i]
+		}
+	}
+	for _, p := range payouts {
+		p.awaitsResolution = false
+	}
+	*s = nil
 }
 
 // resolveConflicts finds those of payouts that conflict only because they are logged under another secret than

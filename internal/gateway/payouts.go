@@ -37,6 +37,8 @@ type privatePayout struct {
 	isChecked bool
 	// isDeferred is set by deferRefusals.
 	isDeferred bool
+	// awaitsResolution means that only the resolution of a conflict can supply the first payout.
+	awaitsResolution bool
 	// isArchived means that the ID conflicts with a message that no party supplies.
 	isArchived bool
 	// first is the receipt of the payout in replaces, or why this call cannot know it. It has neither field before a lookup.
@@ -141,11 +143,14 @@ func (c *call) signPayouts(payouts []*privatePayout, secrets []config.BlindingSe
 	c.lookups = newLookupCache(c.signer.unscoped, &c.reservation)
 	defer c.lookups.prefetchReceipts(ctx, selectPayouts(payouts, (*privatePayout).needsLookup))()
 	c.signer.approvers.openInquiries(ctx, payouts)
-	var finishResolutions []func()
+	var resolutions resolutionSet
 	hasSent := false
 	for step := 0; step < maxPayoutSteps && slices.ContainsFunc(payouts, (*privatePayout).isUnanswered); step++ {
 		c.signer.approvers.receiveAnswers(ctx, payouts, time.Time{})
 		ready, unchecked := selectPayoutRound(payouts)
+		if len(ready)+len(unchecked) == 0 {
+			resolutions.finishResolutions(payouts)
+		}
 		if step > 0 && len(unchecked) > 0 {
 			// Their lookups began with the call, so these payouts can share the next round with the ready ones.
 			ready = nil
@@ -162,15 +167,14 @@ func (c *call) signPayouts(payouts []*privatePayout, secrets []config.BlindingSe
 				c.lookups.recordResults(ready)
 			}
 			if len(conflicting) > 0 && len(secrets) > 0 {
-				finishResolutions = append(finishResolutions, c.startResolution(ctx, conflicting, secrets, len(payouts)))
+				resolutions = append(resolutions, c.startResolution(ctx, conflicting, secrets, len(payouts)))
 			}
 		}
 		checks.waitForLookups(hasSent)
+		resolutions.postponeReplacements(unchecked)
 		deferRefusals(payouts, unchecked)
 	}
-	for _, finishResolution := range finishResolutions {
-		finishResolution()
-	}
+	resolutions.finishResolutions(payouts)
 	for _, p := range selectPayouts(payouts, (*privatePayout).isUnanswered) {
 		p.result.Err = client.Errorf(client.CodeUnavailable, "the payout depends on too many others of this call; retry it without those that have a final result")
 	}
@@ -188,7 +192,7 @@ func selectPayoutRound(payouts []*privatePayout) (ready, unchecked []*privatePay
 		case state == idUndecided:
 			p.result.Err = errEarlierUndecided
 		case p.needsLookup():
-			if !p.isDeferred || state != idAwaited {
+			if !p.awaitsResolution && (!p.isDeferred || state != idAwaited) {
 				unchecked = append(unchecked, p)
 			}
 			order.raiseState(p.RequestID, idAwaited)

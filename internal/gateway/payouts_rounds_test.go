@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -249,5 +250,26 @@ func TestMessagesThatLookupsReturnAreCharged(t *testing.T) {
 	conflictCount, retryCount := strings.Count(codes, string(client.CodeRequestIDConflict)), strings.Count(codes, string(client.CodeUnavailable))
 	if conflictCount == 0 || conflictCount > payoutCount/2 || conflictCount+retryCount != payoutCount {
 		t.Errorf("got %d conflicts and %d retryable errors, expected 1 to %d conflicts and no other result", conflictCount, retryCount, payoutCount/2)
+	}
+}
+
+func TestReplacementIsCheckedAgainstAnArchivedPayoutOfAnEarlierSecret(t *testing.T) {
+	s, signer := startLogServer(t)
+	first := s.requireReceipt(formatPayout("a"))
+	s.setSecrets(secondSecret, firstSecret)
+	signer.archivedID = "a"
+	payouts := []string{formatReplacement("b", "a", "BANKDEFF"), formatPayout("a"), formatReplacement("c", "a", "OTHRDEFF"), formatPayout("b"), formatPayout("d")}
+	results := s.signPayouts(payouts...)
+	if signed := results[0].Receipt; signed == nil || signed.Replaced == nil || !bytes.Equal(signed.Replaced.Message, first.Message) {
+		t.Errorf("the replacement's result is %+v, expected a receipt with that of its first payout", results[0])
+	}
+	const expectedCodes = "ok ok invalid_request request_id_conflict ok"
+	if codes := servePayouts(s.handler, payouts...); codes != expectedCodes || signer.messages["c"] != nil {
+		t.Errorf("the codes are %s and the replacement for another bank is logged as %q, expected %s and no message", codes, signer.messages["c"], expectedCodes)
+	}
+
+	// Another payout with that ID supplies nothing, so the replacement is left to the parties and the bank.
+	if codes := servePayouts(s.handler, formatPayout("a", "12.5", "1"), formatReplacement("e", "a", "BANKDEFF")); codes != "request_id_conflict ok" {
+		t.Errorf("the codes beside a true conflict are %s, expected request_id_conflict ok", codes)
 	}
 }

@@ -57,6 +57,8 @@ type logSigner struct {
 	// lookupCode is the error of every lookup, or empty. The call of SignBatch with the number failingCall is overloaded.
 	lookupCode             client.Code
 	callCount, failingCall int
+	// archivedID is an ID whose lookup answers archived.
+	archivedID string
 }
 
 func startLogServer(t *testing.T) (*testServer, *logSigner) {
@@ -90,6 +92,8 @@ func (s *logSigner) GetReceipt(ctx context.Context, requestID string) (*receipt.
 	defer s.mutex.Unlock()
 	if s.lookupCode != "" {
 		return nil, client.Errorf(s.lookupCode, "lookup")
+	} else if requestID == s.archivedID {
+		return nil, client.Errorf(client.CodeArchived, "lookup")
 	} else if s.messages[requestID] == nil {
 		return nil, client.Errorf(client.CodeNotFound, "lookup")
 	}
