@@ -32,6 +32,7 @@ type ObjectInfo struct {
 // soon after its context, and has a timeout that grows with its size.
 type Bucket interface {
 	// PutObject durably creates or replaces an object of size bytes. A failure, also one of content, leaves the old or the new object.
+	// Its timeout does not include the waits for content.
 	PutObject(ctx context.Context, name string, content io.Reader, size int64) error
 	// ReadObject returns length bytes from offset, or fewer if the object ends. It bypasses this
 	// machine's caches. The error for an absent object matches fs.ErrNotExist.
@@ -51,8 +52,44 @@ const (
 	listTimeout = 20 * time.Minute
 )
 
+func computeTransferTimeout(byteCount int64) time.Duration {
+	return requestTimeout + time.Duration(byteCount/minBytesPerSecond)*time.Second
+}
+
 func withTransferTimeout(ctx context.Context, byteCount int64) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, requestTimeout+time.Duration(byteCount/minBytesPerSecond)*time.Second)
+	return context.WithTimeout(ctx, computeTransferTimeout(byteCount))
+}
+
+// runUpload calls upload with the timeout for size bytes. The waits for content do not count, since peers may supply it at any rate.
+func runUpload(ctx context.Context, content io.Reader, size int64, upload func(context.Context, io.Reader) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timeout := computeTransferTimeout(size)
+	timeoutErr := fmt.Errorf("the archive has not taken %d bytes within %s: %w", size, timeout, context.DeadlineExceeded)
+	source := &untimedReader{Reader: content, deadline: time.Now().Add(timeout), timer: time.AfterFunc(timeout, func() { cancel(timeoutErr) })}
+	defer source.timer.Stop()
+	err := upload(ctx, source)
+	if err != nil && errors.Is(context.Cause(ctx), timeoutErr) && !errors.Is(err, timeoutErr) {
+		return fmt.Errorf("%w: %w", timeoutErr, err)
+	}
+	return err
+}
+
+// untimedReader postpones timer, which expires at deadline, by the duration of each read.
+type untimedReader struct {
+	io.Reader
+	timer    *time.Timer
+	deadline time.Time
+}
+
+func (r *untimedReader) Read(buffer []byte) (int, error) {
+	if remaining := time.Until(r.deadline); r.timer.Stop() {
+		defer func() {
+			r.deadline = time.Now().Add(remaining)
+			r.timer.Reset(remaining)
+		}()
+	}
+	return r.Reader.Read(buffer)
 }
 
 // paceStepBytes is the most that an upload sends without waiting for its limiter.

@@ -19,6 +19,7 @@ import (
 	"slices"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
 	"time"
 
 	"github.com/purlane/custody/internal/platform/durable/durabletest"
@@ -117,6 +118,26 @@ func TestUploadIsPaced(t *testing.T) {
 	if err := putBytes(ctx, bucket.NewDirectory(t.TempDir(), 1), "object", make([]byte, 1<<20)); err == nil {
 		t.Error("a megabyte was uploaded within its timeout at one byte a second")
 	}
+}
+
+// slowReader returns 64 KiB in each second.
+type slowReader struct{}
+
+func (slowReader) Read(buffer []byte) (int, error) {
+	count := min(len(buffer), 64<<10)
+	time.Sleep(time.Second * time.Duration(count) / (64 << 10))
+	return count, nil
+}
+
+func TestUploadTimesOutOnlyIfTheArchiveIsSlow(t *testing.T) {
+	const size = 4 << 20
+	synctest.Test(t, func(t *testing.T) {
+		assert.RequireNoError(t, bucket.NewDirectory(t.TempDir(), 0).PutObject(t.Context(), "object", slowReader{}, size))
+		err := putBytes(t.Context(), bucket.NewDirectory(t.TempDir(), 64<<10), "object", make([]byte, size))
+		if !errors.Is(err, context.DeadlineExceeded) || !errors.Is(err, bucket.ErrInconclusive) {
+			t.Errorf("an archive that takes 64 KiB a second has the error %v, expected an inconclusive timeout", err)
+		}
+	})
 }
 
 // blockedReader fails once isReleased is closed.

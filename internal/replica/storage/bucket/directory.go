@@ -82,8 +82,10 @@ func (d *directory) waitForCall(ctx context.Context, call func() error) error {
 }
 
 func (d *directory) PutObject(ctx context.Context, name string, content io.Reader, size int64) error {
-	ctx, cancel := withTransferTimeout(ctx, size)
-	defer cancel()
+	return runUpload(ctx, content, size, func(ctx context.Context, content io.Reader) error { return d.writeObject(ctx, name, content, size) })
+}
+
+func (d *directory) writeObject(ctx context.Context, name string, content io.Reader, size int64) error {
 	return d.runCall(ctx, func() error {
 		// The writes of one object share a temporary file, which an abandoned one could still change or rename.
 		if _, isRunning := d.writtenNames.LoadOrStore(name, true); isRunning {

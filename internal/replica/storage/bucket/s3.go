@@ -74,11 +74,11 @@ func (t pacedTransport) RoundTrip(request *http.Request) (*http.Response, error)
 }
 
 func (b *s3Bucket) PutObject(ctx context.Context, name string, content io.Reader, size int64) error {
-	ctx, cancel := withTransferTimeout(ctx, size)
-	defer cancel()
-	// A bucket with an object lock requires Content-MD5.
-	_, err := b.client.Client.PutObject(ctx, b.bucket, b.prefix+name, content, size, minio.PutObjectOptions{SendContentMd5: true})
-	return b.describeError("write", name, err)
+	return runUpload(ctx, content, size, func(ctx context.Context, content io.Reader) error {
+		// A bucket with an object lock requires Content-MD5.
+		_, err := b.client.Client.PutObject(ctx, b.bucket, b.prefix+name, content, size, minio.PutObjectOptions{SendContentMd5: true})
+		return b.describeError("write", name, err)
+	})
 }
 
 func (b *s3Bucket) ReadObject(ctx context.Context, name string, offset, length int64) ([]byte, error) {
