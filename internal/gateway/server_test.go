@@ -304,10 +304,14 @@ func (s limiterSigner) GetReceipt(ctx context.Context, requestID string) (*recei
 	return s.echoSigner.GetReceipt(ctx, requestID)
 }
 
-func TestServerLimitsHTTP1Calls(t *testing.T) {
+func TestServerLimitsHTTP1Calls(t *testing.T) { checkCallHasLimiter(t, false) }
+
+func TestServerLimitsHTTP2Calls(t *testing.T) { checkCallHasLimiter(t, true) }
+
+func checkCallHasLimiter(t *testing.T, isHTTP2 bool) {
 	signer := limiterSigner{limiters: make(chan *admission.Limiter, 1)}
 	url, httpClient, _ := startTLSServer(t, NewHandler(signer, testToken, nil))
-	httpClient.Transport.(*http.Transport).ForceAttemptHTTP2 = false
+	httpClient.Transport.(*http.Transport).ForceAttemptHTTP2 = isHTTP2
 	if status := fetchStatus(t, httpClient, url+"/v1/receipts/a", testToken); status != http.StatusOK || <-signer.limiters == nil {
 		t.Errorf("got status %d, expected 200 from a call with a limiter", status)
 	}

@@ -5,12 +5,14 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/purlane/custody/internal/gateway/admission"
 	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/suite"
 )
@@ -81,6 +83,49 @@ func TestStalledCallsShareOneConnection(t *testing.T) {
 		calls.Wait()
 		if count := listener.acceptCount.Load(); count != 1 {
 			t.Errorf("%d waiting calls used %d connections, expected 1", callCount, count)
+		}
+	})
+}
+
+func TestHTTP2BatchWaitsForThePermitsOfThePreviousOne(t *testing.T) {
+	configuration, roots := writeCertificate(t)
+	certificates := newCertificateStore(configuration)
+	assert.RequireNoError(t, certificates.LoadCertificate())
+	suite.IsolatePools(t)
+	synctest.Test(t, func(t *testing.T) {
+		// The limiter has permits for streams, but does not run, so the first batch never gets its further ones.
+		handler, limiter := NewHandler(echoSigner{}, testToken, nil), admission.NewLimiter()
+		limiter.RecordSuccess(100, 0)
+		pipes := &pipeListener{conns: make(chan net.Conn), closed: make(chan struct{})}
+		server := &http.Server{Handler: handler, TLSConfig: certificates.BuildTLSConfig(), ReadHeaderTimeout: readHeaderTimeout,
+			BaseContext: func(net.Listener) context.Context { return context.WithValue(t.Context(), limiterKey{}, limiter) }}
+		go func() { _ = serveTLS(server, pipes, handler.shedCalls, limiter, newConnectionTable(1)) }()
+		transport := &http.Transport{DialContext: pipes.dialPipe, TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true}
+		t.Cleanup(func() {
+			transport.CloseIdleConnections()
+			server.Close()
+			time.Sleep(idleTimeout)
+		})
+		batch := wrapBatch(validRequest, validRequest)
+		for _, c := range []struct {
+			path, body       string
+			expectedStatus   int
+			expectedDuration time.Duration
+		}{
+			{"/v1/sign-batch", batch, http.StatusOK, 0},
+			{"/v1/sign-batch", batch, http.StatusTooManyRequests, admission.RefusalAge},
+			{"/v1/sign", validRequest, http.StatusOK, 0},
+			{"/v1/sign-batch", batch, http.StatusTooManyRequests, admission.OverloadWait},
+		} {
+			request := assert.RequireValue(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://127.0.0.1"+c.path, strings.NewReader(c.body)))
+			request.Header.Set("Authorization", "Bearer "+testToken)
+			startedAt := time.Now()
+			response, err := transport.RoundTrip(request)
+			assert.RequireNoError(t, err)
+			response.Body.Close()
+			if duration := time.Since(startedAt).Round(10 * time.Millisecond); response.ProtoMajor != 2 || response.StatusCode != c.expectedStatus || duration != c.expectedDuration {
+				t.Errorf("%s got status %d over %s after %s, expected %d over HTTP/2 after %s", c.path, response.StatusCode, response.Proto, duration, c.expectedStatus, c.expectedDuration)
+			}
 		}
 	})
 }
