@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	_ "embed" // for openAPIDocument
 	"fmt"
@@ -333,6 +334,10 @@ func (h *Handler) serveCancel(c *call) error {
 
 func (h *Handler) serveReceipt(c *call) error {
 	requestID := strings.TrimPrefix(c.request.URL.Path, receiptsPrefix)
+	// A proxy can turn the path of the ID a//b into that of a/b. It leaves the query as it is.
+	if c.request.URL.RawQuery != "" {
+		requestID = cmp.Or(c.request.URL.Query().Get("request_id"), requestID)
+	}
 	signed, err := c.signer.GetReceipt(c.request.Context(), requestID)
 	if err != nil {
 		return err

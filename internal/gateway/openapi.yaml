@@ -232,6 +232,10 @@ paths:
           required: true
           description: The percent-encoded request ID.
           schema: {$ref: "#/components/schemas/RequestID"}
+        - name: request_id
+          in: query
+          description: The same ID, which overrides the path. Add it for an ID with a slash, whose path a proxy may normalize.
+          schema: {$ref: "#/components/schemas/RequestID"}
       responses:
         "200": {$ref: "#/components/responses/Receipt"}
         "400": {$ref: "#/components/responses/InvalidRequest"}

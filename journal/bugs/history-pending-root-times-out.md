@@ -17,4 +17,6 @@ A call without other results stops repeating after 7 s, so that its last attempt
 **That fix made the answer look final.** `IsRetryable` was true for `unavailable` and false for `unknown_key`, so a caller's retry loop gave up on a namespace that the operators had just created. `TestDerivedKeysBesideLiars` showed this, and was changed to accept it.
 A review of the changed tests found that. The test is restored, and a creation's `unknown_key` is retryable. The answer itself is true: the parties order the envelope, so none that follows the root's entry is refused, and `governance submit` says that the keys must wait for the root.
 
+The Python and TypeScript clients retry that code for a creation too; the case `pending root` in `TestClientsWithFaultyGateways` failed before.
+
 **Tests.** `TestCreationWithoutARootEndsAsRetryableUnknownKey` and `TestKeyWithoutARootDelaysOtherResultsOnlyBriefly` expected `unavailable` before. `TestUndecidedRepetitionOfACreationIsNotRefused` catches the false refusal.

@@ -1,6 +1,7 @@
 package languages
 
 import (
+	"context"
 	"crypto/ed25519"
 	"encoding/json"
 	"encoding/pem"
@@ -8,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -18,6 +20,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/purlane/custody/internal/gateway"
+	"github.com/purlane/custody/internal/gateway/gatewayclient"
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
@@ -83,6 +87,7 @@ func TestClientsWithFaultyGateways(t *testing.T) {
 			"slow retries": checkSlowRetries, "documented errors": checkDocumentedErrors, "repeated type": checkRepeatedType,
 			"refusals beside stalled gateway": checkRefusalsBesideStalledGateway, "recovered gateway": checkRecoveredGateway,
 			"failed lookup": checkFailedLookup, "invalid body": checkInvalidBody, "second stalled gateway": checkSecondStalledGateway,
+			"pending root": checkPendingRoot, "normalizing proxy": checkNormalizingProxy,
 		} {
 			group.Go(func() { t.Run(name, func(t *testing.T) { check(t, client) }) })
 		}
@@ -98,6 +103,47 @@ func checkFailover(t *testing.T, client driver) {
 			t.Errorf("the two gateways that answer %s got %d calls, expected one each", answer, count)
 		}
 	}
+}
+
+func checkPendingRoot(t *testing.T, client driver) {
+	scripted := startScriptedGateway(t, formatRefusal("unknown_key"), `{"results":[{"key":{"key_id":"shop-1"}}]}`)
+	checkOutcomes(t, client.runScript(t, script{URLs: []string{scripted.url}, Token: "token", Calls: []call{{Method: "create_key", KeyID: "shop-1"}}}), `"shop-1"`)
+	// For a payout, that code is final.
+	scripted = startScriptedGateway(t, formatRefusal("unknown_key"), formatRefusal("repeated_refusal"))
+	checkOutcomes(t, client.runScript(t, newMessageScript(1, "m", scripted.url)), "unknown_key")
+}
+
+// lookupSigner answers each lookup with sample under the requested ID.
+type lookupSigner struct {
+	gateway.Signer
+	sample receipt.Receipt
+}
+
+func (s lookupSigner) GetReceipt(_ context.Context, requestID string) (*receipt.Receipt, error) {
+	s.sample.RequestID = requestID
+	return &s.sample, nil
+}
+
+// checkNormalizingProxy changes the decoded path as nginx does if proxy_pass has a path.
+func checkNormalizingProxy(t *testing.T, client driver) {
+	log := logtest.NewCluster(t).NewLog()
+	index := log.AddRequest("key-0", "a")
+	handler := gateway.NewHandler(lookupSigner{sample: *log.Publish().CreateReceipt(index)}, "token", nil)
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		request.URL.Path = path.Clean(request.URL.Path)
+		handler.ServeHTTP(response, request)
+	}))
+	t.Cleanup(server.Close)
+	goClient := gatewayclient.New(server.URL, "token")
+	defer goClient.Close()
+	input := script{URLs: []string{server.URL}, Token: "token"}
+	for _, requestID := range []string{"a//b", "a/../b", "a+ /./&b", "a"} {
+		input.Calls = append(input.Calls, call{Method: "get_receipt", RequestID: requestID})
+		if signed, err := goClient.GetReceipt(t.Context(), requestID); err != nil || signed.RequestID != requestID {
+			t.Errorf("the Go client's lookup of %q gives %+v and the error %v", requestID, signed, err)
+		}
+	}
+	checkReceipts(t, client, input)
 }
 
 func checkStalledResponse(t *testing.T, client driver) {

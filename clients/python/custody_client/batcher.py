@@ -59,6 +59,8 @@ class BatcherOptions:
     max_concurrent_calls: int
     max_pending_requests: int
     retry_timeout: float
+    # A refusal with this code is retried too.
+    temporary_code: str | None = None
 
 
 @dataclass
@@ -276,7 +278,7 @@ class Batcher(Generic[Result]):
 
         request.gateway_index = min(gateways.list_indexes(failed_index), key=rank_gateway)
         request.due_time = max(now, request.retry_times.get(request.gateway_index, -math.inf))
-        if not error.is_retryable or request.due_time >= request.deadline:
+        if not (error.is_retryable or error.code == self._options.temporary_code) or request.due_time >= request.deadline:
             self._reject_request(request, error)
             return
         request.backoff = min(2 * request.backoff, MAX_BACKOFF)

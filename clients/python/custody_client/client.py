@@ -23,6 +23,12 @@ MAX_BATCH_SIZE = 1000
 _encode_json = json.JSONEncoder(allow_nan=False, ensure_ascii=False).encode
 
 
+def _format_receipt_path(request_id: str) -> str:
+    """A proxy can turn the path of the ID a//b into that of a/b, so the query repeats an ID with a slash."""
+    encoded = quote(request_id, safe="")
+    return f"/v1/receipts/{encoded}?request_id={encoded}" if "/" in request_id else f"/v1/receipts/{encoded}"
+
+
 class CustodyClient:
     """Calls a gateway. Share one client: it merges concurrent calls into batches, and retries each with the same ID.
 
@@ -58,7 +64,7 @@ class CustodyClient:
         transport = Transport(urls, token, tls_context)
         approvals_member = f',"approvals":{json.dumps(list(approvals))}' if approvals else ""
 
-        def create_batcher(path: str, list_name: str, result_name: str, other_members: str = "") -> Batcher[Result]:
+        def create_batcher(path: str, list_name: str, result_name: str, other_members: str = "", temporary_code: str | None = None) -> Batcher[Result]:
             def send_batch(gateway_index: int, requests: list[bytes]) -> list[Result | CustodyError]:
                 response = transport.send_call(gateway_index, path, b'{"%b":[%b]%b}' % (list_name.encode(), b",".join(requests), other_members.encode()))
                 results = cast(dict[str, list[dict[str, Result]]], response)["results"]
@@ -66,12 +72,13 @@ class CustodyClient:
                     raise CustodyError("unavailable", f"the response has {len(results)} results, expected {len(requests)}")
                 return [result.get(result_name) or parse_problem(result.get("error"), "a result is malformed") for result in results]
 
-            return Batcher(options, True, send_batch)
+            return Batcher(replace(options, temporary_code=temporary_code), True, send_batch)
 
         self._verifier = verifier
         self._payouts: Batcher[Receipt] = create_batcher("/v1/payouts", "payouts", "receipt", approvals_member)
         self._messages: Batcher[Receipt] = create_batcher("/v1/sign-batch", "requests", "receipt", approvals_member)
-        self._keys: Batcher[Key] = create_batcher("/v1/keys", "key_ids", "key")
+        # A creation gets unknown_key only while the root key of its namespace is being generated.
+        self._keys: Batcher[Key] = create_batcher("/v1/keys", "key_ids", "key", temporary_code="unknown_key")
         self._lookups = Batcher[Receipt](single, False, lambda index, paths: [cast(Receipt, transport.send_call(index, paths[0].decode()))])
         self._cancellations = Batcher[CancelResult](single, True, lambda index, bodies: [cast(CancelResult, transport.send_call(index, "/v1/cancel", bodies[0]))])
 
@@ -98,7 +105,7 @@ class CustodyClient:
     def get_receipt(self, request_id: str) -> Future[Receipt]:
         """Returns the receipt of a logged request, without its instruction. "not_found" does not mean that it never will be logged."""
         expected = {"request_id": request_id}
-        return self._lookups.submit_request(lambda: "/v1/receipts/" + quote(request_id, safe=""), lambda receipt: self._check_answer(receipt, expected, "signature"))
+        return self._lookups.submit_request(lambda: _format_receipt_path(request_id), lambda receipt: self._check_answer(receipt, expected, "signature"))
 
     def cancel_request(self, request_id: str, key_id: str) -> Future[CancelResult]:
         """Makes sure that an ID is never signed, unless it is logged already. Only a cancellation permits a new ID for the same debt."""

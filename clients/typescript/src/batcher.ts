@@ -37,6 +37,8 @@ export interface BatcherOptions {
   maxConcurrentCalls: number;
   maxPendingRequests: number;
   retryTimeoutMS: number;
+  /** A refusal with this code is retried too. */
+  temporaryCode?: string;
 }
 
 /** Makes one attempt, and returns a result for each request in order. */
@@ -232,7 +234,7 @@ export class Batcher<Result> {
     });
     request.dueTime = Math.max(now, getRetryTime(request.gatewayIndex));
     request.backoffMS = Math.min(2 * request.backoffMS, maxBackoffMS);
-    const canRetry = error.isRetryable && request.dueTime < request.deadline;
+    const canRetry = (error.isRetryable || error.code === this.options.temporaryCode) && request.dueTime < request.deadline;
     if (!canRetry) this.rejectRequest(request, error);
     return canRetry;
   }

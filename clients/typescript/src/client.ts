@@ -42,9 +42,13 @@ function encodeJSON(request: object | string): string {
   });
 }
 
-/** fetch removes the segments "." and ".." from a path, even if they are escaped. The gateway decodes the slash before them. */
+/**
+ * fetch removes the segments "." and ".." from a path, even if they are escaped. The gateway decodes the slash before them.
+ * A proxy can turn the path of the ID a//b into that of a/b, so the query repeats an ID with a slash.
+ */
 function formatReceiptPath(requestID: string): string {
-  return `/v1/receipts${requestID === "." || requestID === ".." ? "%2F" : "/"}${encodeURIComponent(requestID)}`;
+  const encoded = encodeURIComponent(requestID);
+  return `/v1/receipts${requestID === "." || requestID === ".." ? "%2F" : "/"}${encoded}${encoded.includes("%2F") ? `?request_id=${encoded}` : ""}`;
 }
 
 /**
@@ -68,7 +72,7 @@ export class CustodyClient {
     const urls = typeof url === "string" ? [url] : url, transport = new Transport(urls, token);
     const options: BatcherOptions = { gateways: new Gateways(urls.length), maxBatchSize, retryTimeoutMS, maxConcurrentCalls, maxPendingRequests };
     const approvalsMember = approvals.length > 0 ? `,"approvals":${JSON.stringify(approvals)}` : "";
-    const createBatcher = <Result>(path: string, listName: string, resultName: string, otherMembers = "") => new Batcher<Result>(options, true, async (gatewayIndex, requests) => {
+    const createBatcher = <Result>(path: string, listName: string, resultName: string, otherMembers = "", temporaryCode?: string) => new Batcher<Result>({ ...options, temporaryCode }, true, async (gatewayIndex, requests) => {
       const { results } = await transport.sendCall<{ results: ({ error?: Problem } & Record<string, Result>)[] }>(gatewayIndex, path, `{"${listName}":[${requests.join()}]${otherMembers}}`);
       if (results.length !== requests.length) throw new Error(`the response has ${results.length} results, expected ${requests.length}`);
       return results.map((result) => result[resultName] ?? parseProblem(result.error, "a result is malformed"));
@@ -76,7 +80,8 @@ export class CustodyClient {
     this.verifier = verifier;
     this.payouts = createBatcher("/v1/payouts", "payouts", "receipt", approvalsMember);
     this.messages = createBatcher("/v1/sign-batch", "requests", "receipt", approvalsMember);
-    this.keys = createBatcher("/v1/keys", "key_ids", "key");
+    // A creation gets unknown_key only while the root key of its namespace is being generated.
+    this.keys = createBatcher("/v1/keys", "key_ids", "key", "", "unknown_key");
     const single = { ...options, maxBatchSize: 1, maxConcurrentCalls: maxConcurrentSingleCalls };
     this.lookups = new Batcher(single, false, async (gatewayIndex, [path = ""]) => [await transport.sendCall<Receipt>(gatewayIndex, path)]);
     this.cancellations = new Batcher(single, true, async (gatewayIndex, [body]) => [await transport.sendCall<CancelResult>(gatewayIndex, "/v1/cancel", body)]);

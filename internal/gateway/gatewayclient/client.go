@@ -107,7 +107,12 @@ func (c *Client) Sign(ctx context.Context, request client.Request) (*receipt.Rec
 // GetReceipt calls GET /v1/receipts/{request_id}.
 func (c *Client) GetReceipt(ctx context.Context, requestID string) (*receipt.Receipt, error) {
 	// Escaped dots keep a proxy from resolving the IDs "." and ".." as path segments.
-	return c.requestReceipt(ctx, http.MethodGet, "/v1/receipts/"+strings.ReplaceAll(url.PathEscape(requestID), ".", "%2E"), nil)
+	path := "/v1/receipts/" + strings.ReplaceAll(url.PathEscape(requestID), ".", "%2E")
+	if strings.Contains(requestID, "/") {
+		// A proxy that normalizes the decoded path would select another ID.
+		path += "?request_id=" + url.QueryEscape(requestID)
+	}
+	return c.requestReceipt(ctx, http.MethodGet, path, nil)
 }
 
 // FetchPolicy calls GET /v1/policy.
