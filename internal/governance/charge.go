@@ -19,6 +19,8 @@ type RequestApprovals struct {
 	Position int
 	// IsReplacement is true for a payout with replaces, which from block version 6 needs approvals at any amount.
 	IsReplacement bool
+	// firstSubmitterRefusal is set if a replacement lacks the approvals of its first payout's submitter.
+	firstSubmitterRefusal error
 	// isAssumed lets a preview take every quorum for granted.
 	isAssumed bool
 	// areTotalsIncomplete means that a Checker has missed payouts. It then cannot tell to which of an owner's two totals
@@ -123,6 +125,8 @@ func (s *State) ChargeAmount(timestampMS uint64, submitter *Submitter, number ke
 		submitterVerdict = submitter.judgeAmount(timestampMS, account, amount, &approvals)
 	}
 	switch {
+	case approvals.firstSubmitterRefusal != nil && max(keyVerdict, submitterVerdict) < refuseExcess:
+		return approvals.firstSubmitterRefusal
 	case keyVerdict >= max(submitterVerdict, refuseUnapproved):
 		return keyRules.buildRefusal(keyVerdict, "key "+string(s.table.Get(number).ID), timestampMS, key, amount, &approvals)
 	case submitterVerdict >= refuseUnapproved:

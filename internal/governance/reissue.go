@@ -17,9 +17,9 @@ import (
 // ErrForeignReplacement refuses a replacement that CheckReplacementPrefix does not permit.
 var ErrForeignReplacement = errors.New("replaces does not start with the submitter's prefix, and is a payout of neither the submitter nor its predecessor")
 
-// AuthorizeReplacement returns nil if submitter may replace the payout firstID of firstSubmitterID. ChargeAmount then
-// checks the approvals of the key and of submitter.
-func (s *State) AuthorizeReplacement(timestampMS uint64, submitter *Submitter, firstID, firstSubmitterID []byte, approvals RequestApprovals) error {
+// AuthorizeReplacement returns an error if no approval lets submitter replace the payout firstID of firstSubmitterID.
+// Otherwise the caller must pass approvals to ChargeAmount, which reports any that are missing.
+func (s *State) AuthorizeReplacement(timestampMS uint64, submitter *Submitter, firstID, firstSubmitterID []byte, approvals *RequestApprovals) error {
 	if s.rulesVersion < protocol.BlockVersion6 {
 		return nil
 	}
@@ -35,9 +35,15 @@ func (s *State) AuthorizeReplacement(timestampMS uint64, submitter *Submitter, f
 	if first == nil || first == submitter || !first.hasApprovers() || first.Revoked && submitter.hasApprovers() {
 		return nil
 	}
-	if verdict := first.judgeReplacement(timestampMS, &approvals); verdict >= refuseUnapproved {
-		return first.buildReplacementRefusal(verdict, "submitter "+first.id+", which sent the first payout,", timestampMS, &approvals)
+	verdict := first.judgeReplacement(timestampMS, approvals)
+	if verdict < refuseUnapproved {
+		return nil
 	}
+	refusal := first.buildReplacementRefusal(verdict, "submitter "+first.id+", which sent the first payout,", timestampMS, approvals)
+	if verdict == refuseExcess {
+		return refusal
+	}
+	approvals.firstSubmitterRefusal = refusal
 	return nil
 }
 

@@ -147,6 +147,21 @@ func TestReplacementNeedsTheApprovalsOfTheFirstSubmitter(t *testing.T) {
 	checkOutcome(t, n.submitApproved("y", newReplacement("2", "a", "first")), base, "0")
 }
 
+func TestReplacementThatNoApprovalPermitsExceedsTheLimit(t *testing.T) {
+	for submitterID, keyIDs := range map[string][]string{"backend": nil, "": {"a"}} {
+		n := newReadyNode(t)
+		n.addSubmitter("other", "a")
+		n.submitAs("other", newPayout("first", "a", "100.00 EUR"))
+		n.applyOperations(governance.SetLimits("other", nil, newEuroLimit(600, 1000)), governance.SetApprovers("other", nil, listApprovers(1, "x"), newEuroLimit(10000, 15000)))
+		n.applyOperations(governance.SetLimits(submitterID, keyIDs, newEuroLimit(100, 100)))
+		base := n.store.GetSize()
+		checkOutcome(t, n.submitRequests(newReplacement("1", "a", "first")), base, "approval_required")
+		// That refusal has not used the daily total.
+		checkOutcome(t, n.submitApproved("x", newReplacement("1", "a", "first")), base, "0")
+		checkOutcome(t, n.submitRequests(newReplacement("2", "a", "first")), base, "limit_exceeded")
+	}
+}
+
 func TestLimitsRestrictReplacements(t *testing.T) {
 	n := newReadyNodeOfVersion(t, protocol.BlockVersion5)
 	n.addSubmitter("small", "a")

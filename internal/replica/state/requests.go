@@ -184,7 +184,7 @@ func (s *requestSequencer) addRequest(position int, request *protocol.Request) (
 			return loggedRequest{}, earlyReplacementError{err}
 		}
 		first := s.getOwner(message.firstPayoutPosition)
-		if err := s.machine.governanceState.AuthorizeReplacement(s.machine.timestampMS, s.submitter, first.requestID, first.submitterID, approvals); err != nil {
+		if err := s.machine.governanceState.AuthorizeReplacement(s.machine.timestampMS, s.submitter, first.requestID, first.submitterID, &approvals); err != nil {
 			return loggedRequest{}, err
 		}
 	}
