@@ -200,3 +200,8 @@ From second 30, another pair of parties failed for 15 s of every 40 s, in turn b
 | the highest mean steal time of a gateway, % | 52 | 27 |
 
 The first had only eleven gateways, because one machine started its gateway after its load generator. In both, all seven parties ended with the same root. The gateway whose host withheld 52% was 27% busy, and refused nothing.
+
+## The reference faults with the new flow control
+
+The two evenings above had only pauses and kills. The question for separate machines: does the new flow control keep the promises on the reference network under the faults of the earlier evenings,
+with a liar, changing pairs, real power losses and the history checker? A power loss needs a machine of its own.
