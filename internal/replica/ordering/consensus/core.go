@@ -59,6 +59,9 @@ type Core struct {
 	// clock is the host's last reading. Only block time uses its wall-clock part.
 	start, clock time.Time
 	now          instant
+	// confirmedStartMS plus getElapsedMS is the clock without the forward steps that no finalized block has reached.
+	confirmedStartMS uint64
+	getSuspendedTime func() time.Duration
 	// changed is true if an event may have enabled a rule that applyRules evaluates.
 	changed  bool
 	deadline instant
@@ -130,7 +133,9 @@ func newCore(config Config, clusterID protocol.Digest, scheme signatureScheme, l
 		changed:        true,
 
 		changeProbeBudget: rate.NewLimiter(rate.Every(keepaliveInterval), changeProbeBurst),
+		getSuspendedTime:  config.GetSuspendedTime,
 	}
+	c.startClock(stored.Previous)
 	if !config.ConnectedAt.IsZero() {
 		c.recovery.contactedAt = config.ConnectedAt.Sub(now)
 	}
