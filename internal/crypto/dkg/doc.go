@@ -13,7 +13,8 @@
 //
 // At most MaxOpenCeremonies ceremonies are open at a time, and further keys wait in a queue. The
 // selection of dealers waits for the last two dealings for dealingTimeout, and a dealer has
-// answerTimeout to answer a complaint. A ceremony restarts under a new ID at its third exclusion,
+// answerTimeout, plus maxLeaderStep from block version 6 on, to answer a complaint.
+// A ceremony restarts under a new ID at its third exclusion,
 // or when it has accepted no message for stallTimeout. Each restart doubles the last two timeouts,
 // up to a limit. A signer that starts late joins the open ceremony, and need not wait for a
 // restart.

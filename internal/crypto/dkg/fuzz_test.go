@@ -42,7 +42,7 @@ func FuzzParseMessage(f *testing.F) {
 		if signed := dkg.SignMessage(c.Genesis, c.Secrets(m.Sender).SignerKey, m.Header, m.Payload); !bytes.Equal(signed, body) {
 			t.Fatal("accepted message is not canonical")
 		}
-		assert.RequireValue(dkg.UnmarshalRegistry(c.Genesis, snapshot)).Apply(c.TimestampMS, m)
+		assert.RequireValue(dkg.UnmarshalRegistry(c.Genesis, snapshot)).Apply(c.TimestampMS, protocol.MaxBlockVersion, m)
 	})
 }
 

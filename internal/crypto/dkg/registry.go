@@ -114,7 +114,7 @@ func (r *Registry) Admit(m *Message) error {
 }
 
 // Apply logs m and whatever follows from it, or ignores it if Admit fails.
-func (r *Registry) Apply(timestampMS uint64, m *Message) (effects Effects) {
+func (r *Registry) Apply(timestampMS uint64, blockVersion uint8, m *Message) (effects Effects) {
 	if r.Admit(m) != nil {
 		return effects
 	}
@@ -132,7 +132,7 @@ func (r *Registry) Apply(timestampMS uint64, m *Message) (effects Effects) {
 		effects.HolderUpdates = append(effects.HolderUpdates, HolderUpdate{m.CeremonyID, activated.Holders})
 		return effects
 	}
-	t.addMessage(timestampMS, m)
+	t.addMessage(timestampMS, blockVersion, m)
 	if m.Type != TypeAcknowledgement {
 		r.advanceCeremony(timestampMS, t, &effects)
 	} else if holders := t.getMatchingParties(m.Digest); holders.Count() >= t.getRequiredHolders() {

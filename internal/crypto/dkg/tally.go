@@ -14,6 +14,9 @@ const (
 	// answerTimeout is how long a dealer has to answer a complaint.
 	answerTimeout      = 10 * time.Second
 	maxAnswerDoublings = 3
+	// maxLeaderStep is how far a faulty leader can advance block time at once, from the earliest time
+	// that the voters accept to the latest. From block version 6 on, it is added to answerTimeout.
+	maxLeaderStep = 2 * protocol.MaxClockSkew
 	// stallTimeout is how long a ceremony may accept no message before it
 	// restarts. It doubles up to 64 minutes, since each attempt stores dealings.
 	stallTimeout      = 30 * time.Second
@@ -121,7 +124,7 @@ func (t *tally) admitMessage(membership *protocol.Membership, m *Message) error 
 }
 
 // addMessage records an admitted message.
-func (t *tally) addMessage(timestampMS uint64, m *Message) {
+func (t *tally) addMessage(timestampMS uint64, blockVersion uint8, m *Message) {
 	t.resetStallDeadline(timestampMS)
 	switch m.Type {
 	case TypeDealing:
@@ -130,6 +133,9 @@ func (t *tally) addMessage(timestampMS uint64, m *Message) {
 		d := &t.Dealers[m.Subject-1]
 		d.Accusers = d.Accusers.With(m.Sender)
 		d.AnswerDeadlineMS = computeDeadline(timestampMS, answerTimeout, min(t.RestartCount, maxAnswerDoublings))
+		if blockVersion >= protocol.BlockVersion6 {
+			d.AnswerDeadlineMS = computeDeadline(d.AnswerDeadlineMS, maxLeaderStep, 0)
+		}
 		// Earlier acknowledgements have not checked the answer that is now due.
 		t.IsSelected, t.Acknowledged = false, 0
 	case TypeAnswer:

@@ -34,7 +34,7 @@ func (m *Machine) applyCeremonyMessage(origin location, prepared *Prepared) erro
 		return nil
 	}
 	m.mutex.Lock()
-	effects := m.registry.Apply(m.timestampMS, prepared.ceremonyMessage)
+	effects := m.registry.Apply(m.timestampMS, m.blockVersion, prepared.ceremonyMessage)
 	m.mutex.Unlock()
 	return m.applyEffects(origin, effects)
 }

@@ -84,7 +84,7 @@ func (c *Cluster) SubmitMessage(body []byte) bool {
 func (c *Cluster) ApplyMessage(m *dkg.Message, body []byte) bool {
 	c.t.Helper()
 	err := c.Registry.Admit(m)
-	effects := c.Registry.Apply(c.TimestampMS, m)
+	effects := c.Registry.Apply(c.TimestampMS, protocol.BlockVersion5, m)
 	if (err == nil) != (len(effects.Records) > 0) {
 		c.t.Fatalf("Admit returned %v, but Apply returned %d records", err, len(effects.Records))
 	}
