@@ -136,9 +136,6 @@ func newCore(config Config, clusterID protocol.Digest, scheme signatureScheme, l
 		getSuspendedTime:  config.GetSuspendedTime,
 	}
 	c.startClock(stored.Previous)
-	if last := stored.Finalized.Block; last != nil && stored.Previous == nil {
-		c.confirmedStartMS = last.TimestampMS - c.getElapsedMS()
-	}
 	if !config.ConnectedAt.IsZero() {
 		c.recovery.contactedAt = config.ConnectedAt.Sub(now)
 	}
