@@ -21,26 +21,28 @@ const (
 
 func (c *Core) getClockMS() uint64 { return uint64(c.clock.UnixMilli()) }
 
-// getElapsedMS returns the time since the start, which no step of the clock changes.
-func (c *Core) getElapsedMS() uint64 {
-	if c.getSuspendedTime == nil {
-		return uint64(c.now.Milliseconds())
+// getUnconfirmedStep returns how far the clock has stepped ahead, beyond confirmedOffset. It is negative after a step back.
+func (c *Core) getUnconfirmedStep() time.Duration {
+	// Round removes the monotonic readings.
+	step := c.clock.Round(0).Sub(c.start.Round(0)) - c.now - c.confirmedOffset
+	if c.getSuspendedTime != nil {
+		step -= c.getSuspendedTime()
 	}
-	return uint64((c.now + c.getSuspendedTime()).Milliseconds())
+	return step
 }
 
 // startClock trusts the clock at the start of the process. previous is the Core of its earlier epoch, or nil.
 func (c *Core) startClock(previous *Core) {
-	c.confirmedStartMS = c.getClockMS() - c.getElapsedMS()
+	c.confirmedOffset = c.getUnconfirmedStep()
 	if previous != nil {
-		c.confirmedStartMS = previous.confirmedStartMS + uint64(c.start.Sub(previous.start).Milliseconds())
+		c.confirmedOffset = previous.confirmedOffset + c.start.Sub(previous.start) - c.start.Round(0).Sub(previous.start.Round(0))
 	}
 }
 
 // confirmClock accepts the forward steps of the clock, once the finalized block has reached its time.
 func (c *Core) confirmClock(finalized *protocol.Block) {
-	if clockMS := c.getClockMS(); finalized.TimestampMS+maxClockSkewMS >= clockMS {
-		c.confirmedStartMS = max(c.confirmedStartMS, clockMS-c.getElapsedMS())
+	if finalized.TimestampMS+maxClockSkewMS >= c.getClockMS() {
+		c.confirmedOffset += max(c.getUnconfirmedStep(), 0)
 	}
 }
 
@@ -49,7 +51,7 @@ func (c *Core) getClockForBlockMS(block *protocol.Block) uint64 {
 	if block.Version < protocol.BlockVersion6 || len(block.Envelopes) > 0 || c.isClockDisputeOverdue() && c.hasPeerStartedAfterStep() {
 		return c.getClockMS()
 	}
-	return min(c.getClockMS(), c.confirmedStartMS+c.getElapsedMS())
+	return c.getClockMS() - uint64(max(c.getUnconfirmedStep().Milliseconds(), 0))
 }
 
 func (c *Core) isClockDisputeOverdue() bool { return c.now >= c.finalizedAt+maxClockDispute }

@@ -104,7 +104,7 @@ func TestFaultyLeadersCannotFollowClockStep(t *testing.T) {
 		stepClocks(s.hosts, time.Hour)
 		for range 100 {
 			for _, h := range faulty {
-				h.core.confirmedStartMS = h.core.chain.delivered.block.TimestampMS + uint64(advance.Milliseconds()) - h.core.getElapsedMS()
+				h.core.confirmedOffset = getBlockTimeLead(h) + advance
 			}
 			s.runFor(100 * time.Millisecond)
 		}
@@ -125,6 +125,19 @@ func TestFirstEnvelopeConfirmsClockStep(t *testing.T) {
 	requireBlockTimeLead(t, s, time.Hour)
 	if s.checker.counts.terms != term {
 		t.Errorf("the term is %d, expected %d", s.checker.counts.terms, term)
+	}
+}
+
+func TestNextEpochConfirmsNoClockStep(t *testing.T) {
+	t.Parallel()
+	s := startAttributableCluster(t, 30*time.Millisecond, 1)
+	stepClocks(s.hosts, time.Hour)
+	h, previous := s.hosts[0], s.hosts[0].core
+	h.simulateCrash()
+	s.runFor(time.Second)
+	h.startCoreAfter(previous)
+	if step := h.core.getUnconfirmedStep(); step != time.Hour {
+		t.Errorf("the unconfirmed step is %s, expected %s", step, time.Hour)
 	}
 }
 

@@ -59,8 +59,8 @@ type Core struct {
 	// clock is the host's last reading. Only block time uses its wall-clock part.
 	start, clock time.Time
 	now          instant
-	// confirmedStartMS plus getElapsedMS is the clock without the forward steps that no finalized block has reached.
-	confirmedStartMS uint64
+	// confirmedOffset is the sum of the clock's forward steps that a finalized block has reached, less the suspended time at the start.
+	confirmedOffset  time.Duration
 	getSuspendedTime func() time.Duration
 	// changed is true if an event may have enabled a rule that applyRules evaluates.
 	changed  bool
