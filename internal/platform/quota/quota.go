@@ -24,6 +24,8 @@ type Budget struct {
 type waiter struct {
 	byteCount int
 	reserved  chan struct{}
+	// overtakingBytes were reserved for its account while it was the oldest waiter.
+	overtakingBytes int
 }
 
 // NewBudget returns a budget of byteCount bytes.
@@ -31,16 +33,26 @@ func NewBudget(byteCount int) *Budget {
 	return &Budget{freeBytes: byteCount, usedBytes: make(map[string]int), waiters: make(map[string]*list.List)}
 }
 
-// ReserveBytes charges byteCount to account, or returns false.
+// ReserveBytes charges byteCount to account, or returns false. It overtakes the account's
+// oldest waiter with at most that waiter's bytes in all, so that it cannot starve it.
 func (b *Budget) ReserveBytes(account string, byteCount int) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.chargeBytes(account, byteCount)
+	queue := b.waiters[account]
+	if queue == nil {
+		return b.chargeBytes(account, byteCount)
+	}
+	oldest := queue.Front().Value.(*waiter)
+	if oldest.overtakingBytes+byteCount > oldest.byteCount || !b.chargeBytes(account, byteCount) {
+		return false
+	}
+	oldest.overtakingBytes += byteCount
+	return true
 }
 
 // WaitForBytes is ReserveBytes that waits for room, in the order of the account's calls. It fails only once ctx has ended.
 func (b *Budget) WaitForBytes(ctx context.Context, account string, byteCount int) error {
-	added := &waiter{byteCount, make(chan struct{})}
+	added := &waiter{byteCount: byteCount, reserved: make(chan struct{})}
 	b.mutex.Lock()
 	if b.waiters[account] == nil {
 		b.waiters[account] = list.New()

@@ -54,3 +54,27 @@ func TestWaitersGetRoomInOrderAndBlockNoOtherAccount(t *testing.T) {
 		}
 	})
 }
+
+func TestStreamOfSmallReservationsDoesNotStarveAWaiter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const smallSize, heldCount, largeSize = 10, 70, 300
+		budget := NewBudget(1000)
+		budget.ReserveBytes("busy", heldCount*smallSize)
+		result := make(chan error, 1)
+		go func() { result <- budget.WaitForBytes(t.Context(), "busy", largeSize) }()
+		synctest.Wait()
+		overtakingCount := 0
+		for range heldCount {
+			budget.ReleaseBytes("busy", smallSize)
+			if synctest.Wait(); len(result) > 0 {
+				break
+			}
+			if budget.ReserveBytes("busy", smallSize) {
+				overtakingCount++
+			}
+		}
+		if len(result) == 0 || overtakingCount != largeSize/smallSize {
+			t.Errorf("%d waiters were admitted after %d small reservations, expected 1 after %d", len(result), overtakingCount, largeSize/smallSize)
+		}
+	})
+}
