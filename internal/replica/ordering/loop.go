@@ -20,6 +20,8 @@ var errStopped = errors.New("the replica is stopping")
 type loopState struct {
 	core *consensus.Core
 	pool *mempool.Core
+	// deadline is that of the loop's timer, or zero.
+	deadline time.Time
 	// prepared has the envelopes that pool holds.
 	prepared map[protocol.Digest]*state.Prepared
 	tasks    resolutionTasks
@@ -58,7 +60,6 @@ func (h *Host) runLoop(ctx context.Context) {
 	defer close(h.stopped)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	var deadline time.Time
 	// dispatchOutputs may discard an output once ctx has ended, so no later one may follow.
 	for ctx.Err() == nil {
 		var now time.Time
@@ -66,7 +67,8 @@ func (h *Host) runLoop(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-timer.C:
-			now, deadline = h.handleEvents(h.loop.core.Wake), time.Time{}
+			now = h.handleEvents(h.loop.core.Wake)
+			h.loop.deadline = time.Time{}
 		case event := <-h.events:
 			now = h.handleEvents(event)
 		case <-h.durableSignal:
@@ -74,8 +76,8 @@ func (h *Host) runLoop(ctx context.Context) {
 		case <-h.syncSignal:
 			now = h.handleEvents(func(now time.Time) { h.loop.core.NotifyDurable(now, h.durableSequence.Load()) })
 		}
-		if next := h.dispatchOutputs(ctx, now); !next.Equal(deadline) {
-			deadline = next
+		if next := h.dispatchOutputs(ctx, now); !next.Equal(h.loop.deadline) {
+			h.loop.deadline = next
 			timer.Reset(next.Sub(now))
 		}
 	}
@@ -86,6 +88,9 @@ func (h *Host) handleEvents(event func(time.Time)) (now time.Time) {
 	for eventCount := 1; event != nil; eventCount++ {
 		now = time.Now()
 		h.loop.pool.SetTime(now)
+		if !h.loop.deadline.IsZero() {
+			h.loop.pool.RecordWakeDelay(now.Sub(h.loop.deadline))
+		}
 		event(now)
 		event = nil
 		if eventCount < maxEventsPerStep {

@@ -145,7 +145,7 @@ func (c *Core) holdEnvelope(target *entry, envelope *protocol.Envelope, source p
 	c.quotas.chargeEntry(target, c.isOld(resolution), effectKey)
 	c.setResolution(target, resolution)
 	c.activations.recordEnvelope(envelope)
-	target.isLate = source != Direct || c.now > target.createdAt+c.getGracePeriod()
+	target.isLate = (source != Direct || c.now > target.createdAt+c.getGracePeriod()) && !c.overlapsPause(target)
 	target.hasLateCopy = target.hasLateCopy || target.isLate
 	if target.isPending() {
 		c.accepted, c.hasPayloadChange = append(c.accepted, target), true

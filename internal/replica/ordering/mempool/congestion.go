@@ -14,12 +14,12 @@ import (
 //
 // Faulty parties can withhold their acknowledgements. So the wait ends a multiple of the spread after
 // the fifth one. The spread is the time from the third to the fifth, which they cannot make longer than
-// the time between two honest ones.
+// the time between two honest ones. A submitter can, so each account has its own.
 
 const (
 	// minLargeFrameSize exceeds the frame of a full envelope of payouts.
 	minLargeFrameSize = 128 << 10
-	// The wait is spreadFactor times the longest recent spread, and leaves a call half of its time.
+	// The wait is spreadFactor times the account's longest recent spread, and leaves a call half of its time.
 	spreadFactor = 4
 	maxCopyWait  = 4 * time.Second
 	peakMemory   = 4 * time.Second
@@ -31,8 +31,8 @@ type copyWaits struct {
 	waiting []*entry
 	dueAt   instant
 	scan    scanBudget
-	// lateness is the time from a digest to the direct copy of its envelope. No fetch can raise it, unlike spread.
-	spread, lateness recentPeak
+	// lateness is the time from a digest to the direct copy of its envelope. No fetch can raise it, unlike account.spread.
+	lateness recentPeak
 }
 
 // recentPeak is a sample that no later one has exceeded. It lasts for peakMemory.
@@ -70,9 +70,9 @@ func (c *Core) getCongestedFetchDelay(target *entry) time.Duration {
 
 // startCopyWait is called once for an envelope that has five holders.
 func (c *Core) startCopyWait(target *entry) {
-	w := &c.copyWaits
-	w.spread.addSample(c.now, target.fifthHolderAt-target.thirdHolderAt)
-	target.copyDeadline = target.fifthHolderAt + min(spreadFactor*w.spread.getValue(c.now), maxCopyWait)
+	w, spread := &c.copyWaits, &target.account.spread
+	spread.addSample(c.now, target.fifthHolderAt-target.thirdHolderAt)
+	target.copyDeadline = target.fifthHolderAt + min(spreadFactor*spread.getValue(c.now), maxCopyWait)
 	w.waiting, w.dueAt = append(w.waiting, target), min(w.dueAt, target.copyDeadline)
 }
 

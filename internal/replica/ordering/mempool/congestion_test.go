@@ -85,3 +85,12 @@ func TestLargeEnvelopeIsNotFetchedWhileItsCopyIsExpected(t *testing.T) {
 	c.advanceTime(2 * spread)
 	requireEqual(t, "existence of a later query", c.countQueries() > queryCount, true)
 }
+
+func TestSpreadOfOneSubmitterDelaysNoOther(t *testing.T) {
+	c := newCongestedCluster(t, protocol.AllParties)
+	c.submitWithSpread(minLargeFrameSize, time.Second)
+	c.advanceTime(grace)
+	other := c.submitTo(c.createEnvelope("b", minLargeFrameSize), firstFive.ListMembers()...)
+	c.advanceTime(4 * grace)
+	requireEqual(t, "parties at which the other submitter's envelope is ready", c.listReady(other), firstFive)
+}

@@ -174,6 +174,8 @@ type Core struct {
 	resends                 resendWait
 	// suspectedAt is the time of the last RecordSuspicion.
 	suspectedAt instant
+	// backlogUntil ends the time in which this party reads what arrived during its last pause.
+	backlogUntil instant
 	// checkedProposals are the latest blocks of CheckPayload.
 	checkedProposals []checkedProposal
 	// branches has the most recently used one last.
@@ -201,7 +203,7 @@ type Core struct {
 func New(config Config, now time.Time) *Core {
 	c := &Core{
 		self: config.Self, wasApplied: config.WasApplied, start: now,
-		acknowledgedAt: -never, suspectedAt: -never, inquiryRetryAt: never,
+		acknowledgedAt: -never, suspectedAt: -never, backlogUntil: -never, inquiryRetryAt: never,
 		lateCopy: lateCopy{arrivedAt: -never}, finalizedCopy: lateCopy{arrivedAt: -never},
 		workScan: newScanBudget(), quorumScan: newScanBudget(), finalizedScan: newScanBudget(),
 		proposedScan: newScanBudget(), provenScan: newScanBudget(), pruningScan: newScanBudget(), inquiryScan: newScanBudget(),

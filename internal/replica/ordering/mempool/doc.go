@@ -30,7 +30,8 @@
 //
 // One claim of lateness suffices, because with two parties down a submitter can delay the quorum by
 // omitting one party. So two faulty parties can cause a penalty for an honest submitter. A penalty
-// outlasts a change of leader, but not a restart or an epoch.
+// outlasts a change of leader, but not a restart or an epoch. A party whose host has paused neither
+// claims nor penalizes the lateness of the envelopes that it learned of before or just after that pause.
 //
 // # Fetching
 //

@@ -28,6 +28,16 @@ func newPenalty() penalty {
 	return penalty{penalizedUntil: -never, lateAt: -never, suspectedAt: -never}
 }
 
+// RecordWakeDelay takes the time by which the host has missed a deadline. One above a grace period is a pause.
+func (c *Core) RecordWakeDelay(delay time.Duration) {
+	if grace := c.getGracePeriod(); delay > grace {
+		c.backlogUntil = c.now + grace
+	}
+}
+
+// overlapsPause reports whether this party's own pause can have delayed target, so that its lateness says nothing about the submitter.
+func (c *Core) overlapsPause(target *entry) bool { return target.createdAt <= c.backlogUntil }
+
 // penalizeLateness penalizes the submitter of target if that is ready, and a
 // late copy has delayed the fifth acknowledgement, and so any early proposal.
 func (c *Core) penalizeLateness(target *entry) {
@@ -37,7 +47,7 @@ func (c *Core) penalizeLateness(target *entry) {
 		delay += c.network.RoundTrip / 2
 	}
 	// A delay alone can be this party's own, and a faulty peer can always claim a late copy.
-	if target.readyAt == never || !target.hasLateCopy || delay <= c.getGracePeriod() {
+	if target.readyAt == never || !target.hasLateCopy || delay <= c.getGracePeriod() || c.overlapsPause(target) {
 		return
 	}
 	p, duration := &target.account.penalty, penaltyGracePeriods*c.getGracePeriod()

@@ -87,3 +87,23 @@ func TestLateCopyIsPenalizedAfterItsHoldersProposal(t *testing.T) {
 	c.cores[1].ReceiveAcknowledgements(5, []Acknowledgement{{Digest: envelope.Digest, Size: 100, IsLate: true}})
 	requireEqual(t, "proposers", c.listEarlyProposers("a"), protocol.AllParties.Without(1))
 }
+
+// Parties 6 and 7 are down. Party 5 reads its copy only after its host's pause.
+func TestPauseOfAHostPenalizesNoSubmitter(t *testing.T) {
+	const pause = 4 * grace
+	c := newCluster(t)
+	c.mute = protocol.AllParties
+	envelope := c.submitTo(c.createEnvelope("a", 100), 1, 2, 3, 4)
+	c.advanceTime(pause)
+	c.cores[5].RecordWakeDelay(pause)
+	c.submitTo(envelope, 5)
+	c.advanceTime(2 * grace)
+	requireEqual(t, "proposers after the pause", c.listEarlyProposers("a"), protocol.AllParties)
+
+	omitting := c.submitTo(c.createEnvelope("a", 100), 1, 2, 3, 4)
+	c.advanceTime(pause)
+	c.cores[5].RecordWakeDelay(grace)
+	c.submitTo(omitting, 5)
+	c.advanceTime(2 * grace)
+	requireEqual(t, "proposers after a late copy without a pause", c.listEarlyProposers("a"), protocol.NewPartySet(6, 7))
+}

@@ -21,8 +21,8 @@ const (
 	// then timePerOldChunk for each chunk. That is 11 Mbit/s, so a party that was away fetches them within the return bound.
 	provisionalGracePeriods = 2
 	timePerOldChunk         = time.Millisecond
-	// The caller of an envelope with less than minAwaitedLifetime left is about to leave, since a call lasts 9 s.
-	minAwaitedLifetime = protocol.DefaultEnvelopeLifetime - 7*time.Second
+	// MinAwaitedLifetime is the remaining lifetime below which an envelope's caller is about to leave, since a call lasts 9 s.
+	MinAwaitedLifetime = protocol.DefaultEnvelopeLifetime - 7*time.Second
 )
 
 // pacer waits for one old envelope at a time, because their chunks share the links. It serves the submitters in turn.
@@ -121,7 +121,7 @@ func (c *Core) takeWaiting() *entry {
 	for p := &c.pacer; len(p.turns) > 0; {
 		owner := p.turns[0]
 		isAwaited := func(target *entry) bool {
-			return !c.isProvisional(target) || target.envelope.NotAfterMS >= c.clockMS+uint64(minAwaitedLifetime.Milliseconds())
+			return !c.isProvisional(target) || target.envelope.NotAfterMS >= c.clockMS+uint64(MinAwaitedLifetime.Milliseconds())
 		}
 		isNeeded := func(target *entry) bool { return c.isProvisional(target) && target.envelope.NotAfterMS >= c.clockMS }
 		index := 0

@@ -46,6 +46,8 @@ type accountKey struct {
 type account struct {
 	usedBytes, envelopeCount int
 	penalty
+	// spread is the time from the third to the fifth holder of the account's large envelopes.
+	spread recentPeak
 	// waiting has the envelopes that the pacer has not taken, oldest first.
 	waiting []*entry
 }
