@@ -33,3 +33,23 @@ func TestMaintainDialsFallbackAddress(t *testing.T) {
 		t.Error("Maintain did not connect to FallbackAddress")
 	}
 }
+
+// On the store lane, the goroutine that sends the keepalives reads the connection's role. Nothing
+// here synchronizes with it before its first one, so the race detector reports a role that is set late.
+func TestDialerRoleIsSetBeforeTheFirstKeepalive(t *testing.T) {
+	endpoint := startServer(t, func(conn *Conn) {
+		connectedAt := conn.lastReadAt.Load()
+		go echoFrames(conn)
+		for conn.lastReadAt.Load() == connectedAt && conn.Context().Err() == nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+		conn.SendFrame([]byte("keepalive"))
+		<-conn.Context().Done()
+	})
+	conn := assert.RequireValue(dialAs(t, "client", endpoint, LaneStore))
+	// A call of conn before the keepalive would take its mutex, and could so order the two accesses.
+	time.Sleep(keepaliveInterval)
+	if frame, err := conn.ReceiveFrame(); string(frame) != "keepalive" {
+		t.Errorf("got frame %q and error %v, expected the listener's report of a keepalive", frame, err)
+	}
+}
