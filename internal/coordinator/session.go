@@ -67,13 +67,24 @@ func (s *Session) SendJobs(job *wire.Job) (byteCount int) {
 		}
 		job.PoolId, job.FirstSequence = member.PoolID, member.FirstSequence
 		frame := transport.Marshal(&wire.ClientRequest{Body: &wire.ClientRequest_Job{Job: job}})
-		conn.SendFrame(frame)
+		conn.SendDependentFrame(job.SubmissionId, frame, 0, removeJobContent)
 		byteCount += len(frame)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.scheduler.MarkSent(time.Now(), s.scheduled)
 	return byteCount
+}
+
+// removeJobContent shortens the frame of a job whose envelope was dropped. The party
+// refuses that job in any case, but needs its positions to erase the nonces.
+func removeJobContent(frame []byte) []byte {
+	var request wire.ClientRequest
+	if err := transport.Unmarshal(frame, &request); err != nil {
+		return frame
+	}
+	request.GetJob().SigningPackage, request.GetJob().Messages = nil, nil
+	return transport.Marshal(&request)
 }
 
 // AggregateShares returns the verified signatures of the items of BuildPackage that

@@ -20,7 +20,7 @@ func TestFailureDelaysTheEnvelopeOnlyToItsSender(t *testing.T) {
 	for _, id := range []protocol.PartyID{failing, returning} {
 		conns[id-1] = assert.RequireValue(identity.Dial(t.Context(), endpoint, transport.LaneClient))
 	}
-	sent := &envelope{engine: &Engine{metrics: newMetrics(nil)}, encoded: new(protocol.Envelope)}
+	sent := &envelope{engine: &Engine{metrics: newMetrics(nil)}, encoded: new(protocol.Envelope), items: []item{{call: new(call)}}}
 	s, now := newSubmission(t.Context(), sent, &epoch{connections: new(connections)}), time.Unix(1000, 0)
 
 	s.handleFailure(now, failing, &wire.Failure{Reason: wire.Failure_REASON_BUSY})

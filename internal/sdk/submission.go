@@ -155,9 +155,13 @@ func (s *submission) sendEnvelope(conns [protocol.PartyCount]*transport.Conn) {
 	for i, conn := range conns {
 		if conn != nil && s.conns[i] != conn && s.ctx.Err() == nil && conn.Context().Err() == nil {
 			s.conns[i] = conn
-			// Behind the jobs on a full link, it would reach each party at another time. They
-			// would then fetch it from one another, and suspect the leader.
-			conn.SendUrgentFrame(s.frame, s.isAbandoned)
+			if s.items[0].call.getClass() == classLargeWrite {
+				conn.SendBulkFrame(s.id, s.frame, s.isAbandoned)
+			} else {
+				// Behind the jobs on a full link, it would reach each party at another time. They
+				// would then fetch it from one another, and suspect the leader.
+				conn.SendUrgentFrame(s.frame, s.isAbandoned)
+			}
 			s.epoch.connections.traffic[i].unreadBytes.Add(int64(len(s.frame)))
 			s.engine.metrics.sentBytes.Add(float64(len(s.frame)))
 		}
@@ -181,7 +185,7 @@ func (s *submission) releaseEnvelope() {
 	defer s.mutex.Unlock()
 	for _, conn := range s.conns {
 		if conn != nil {
-			conn.SendDeferredFrame(release, maxDelay)
+			conn.SendDependentFrame(s.id, release, maxDelay, nil)
 		}
 	}
 }

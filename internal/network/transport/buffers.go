@@ -19,7 +19,7 @@ var framePools [21][4]sync.Pool
 type frameBuffer struct {
 	data     []byte
 	borrowed *[]byte
-	// isObsolete is nil, or the argument of SendUrgentFrame.
+	// isObsolete is nil, or the argument of SendUrgentFrame or SendBulkFrame.
 	isObsolete func() bool
 }
 

@@ -10,7 +10,6 @@ import (
 	"io"
 	"math"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,7 +61,7 @@ type Limits struct {
 }
 
 // Conn carries length-prefixed frames over one or more TCP connections, its
-// stripes. Any goroutine may send; only one may receive. Frames of the same urgency
+// stripes. Any goroutine may send; only one may receive. Frames of the same priority
 // arrive in order, or the connection ends.
 type Conn struct {
 	lane         Lane
@@ -107,11 +106,14 @@ type Conn struct {
 	// socketBudget, unless nil, is charged for stripes, and allows grantedStripeCount of them.
 	socketBudget       *SocketBudget
 	grantedStripeCount int
-	// The frames in urgentQueue are sent before those in queue. queuedBytes counts both.
+	// The frames in urgentQueue are sent before those in queue, and those in bulkQueue last. queuedBytes counts all.
 	queue, urgentQueue []frameBuffer
+	bulkQueue          []bulkFrame
 	queuedBytes        int
 	// urgentBytes is the size of the urgent frames since the last takeFrames.
 	urgentBytes int
+	// bulkDelayBytes is the cost of the frames that have overtaken the front of bulkQueue.
+	bulkDelayBytes int
 	// marker, unless 0, is sent before the queued frames.
 	marker uint32
 	// flushAt is when flushTimer fires. It is zero unless a deferred frame is queued.
@@ -205,51 +207,50 @@ func encodeMessage(message proto.Message, obtainBuffer func(size int) frameBuffe
 }
 
 // Send is SendFrame for the encoding of message.
-func (c *Conn) Send(message proto.Message) {
-	c.enqueueFrame(&c.queue, encodeMessage(message, borrowBuffer), 0)
-}
+func (c *Conn) Send(message proto.Message) { c.SendDeferred(message, 0) }
 
 // SendFrame queues frame without blocking; the caller must not modify it
 // afterwards. A full queue or an oversized frame ends the connection, which the
 // receiving goroutine observes.
-func (c *Conn) SendFrame(frame []byte) { c.enqueueFrame(&c.queue, frameBuffer{data: frame}, 0) }
+func (c *Conn) SendFrame(frame []byte) { c.SendDeferredFrame(frame, 0) }
 
 // SendUrgentFrame is SendFrame, but frame may overtake earlier frames that are not urgent. The frame is dropped if
 // isObsolete returns true when the writer reaches it. isObsolete may be nil, and must neither block nor use c.
 func (c *Conn) SendUrgentFrame(frame []byte, isObsolete func() bool) {
-	c.enqueueFrame(&c.urgentQueue, frameBuffer{data: frame, isObsolete: isObsolete}, 0)
+	c.enqueueFrame(frame, 0, func() {
+		if c.urgentBytes += len(frame); c.urgentBytes > maxOvertakingBytes {
+			c.urgentQueue = append(c.urgentQueue, c.queue...)
+			c.queue = removeFrames(c.queue, len(c.queue))
+		}
+		c.urgentQueue = append(c.urgentQueue, frameBuffer{data: frame, isObsolete: isObsolete})
+	})
 }
 
-func (c *Conn) enqueueFrame(queue *[]frameBuffer, frame frameBuffer, maxDelay time.Duration) {
-	if len(frame.data) > c.lane.GetMaxFrameSize() {
-		c.cancel(fmt.Errorf("outgoing frame has %d bytes, the limit of %s is %d", len(frame.data), c.lane, c.lane.GetMaxFrameSize()))
+// enqueueFrame calls insertFrame with the mutex held, if frame is within the connection's limits.
+func (c *Conn) enqueueFrame(frame []byte, maxDelay time.Duration, insertFrame func()) {
+	if len(frame) > c.lane.GetMaxFrameSize() {
+		c.cancel(fmt.Errorf("outgoing frame has %d bytes, the limit of %s is %d", len(frame), c.lane, c.lane.GetMaxFrameSize()))
 		return
 	}
-	if onEnqueue := c.appendFrame(queue, frame, maxDelay); onEnqueue != nil {
+	if onEnqueue := c.appendFrame(frame, maxDelay, insertFrame); onEnqueue != nil {
 		onEnqueue()
 	}
 }
 
 // appendFrame returns Limits.OnEnqueue if that must run.
-func (c *Conn) appendFrame(queue *[]frameBuffer, frame frameBuffer, maxDelay time.Duration) (onEnqueue func()) {
+func (c *Conn) appendFrame(frame []byte, maxDelay time.Duration, insertFrame func()) (onEnqueue func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.ctx.Err() != nil {
 		return nil
 	}
-	if c.queuedBytes+getQueueCost(frame.data) > c.limits.MaxQueuedBytes {
-		c.queue, c.urgentQueue = nil, nil
+	if c.queuedBytes+getQueueCost(frame) > c.limits.MaxQueuedBytes {
+		c.queue, c.urgentQueue, c.bulkQueue = nil, nil, nil
 		c.cancel(ErrQueueFull)
 		return nil
 	}
-	if queue == &c.urgentQueue {
-		if c.urgentBytes += len(frame.data); c.urgentBytes > maxOvertakingBytes {
-			c.urgentQueue = append(c.urgentQueue, c.queue...)
-			c.queue = removeFrames(c.queue, len(c.queue))
-		}
-	}
-	*queue = append(*queue, frame)
-	c.queuedBytes += getQueueCost(frame.data)
+	insertFrame()
+	c.queuedBytes += getQueueCost(frame)
 	c.wakeWriter(maxDelay)
 	if c.queuedBytes <= dequeueBytes {
 		return nil
@@ -257,7 +258,7 @@ func (c *Conn) appendFrame(queue *[]frameBuffer, frame frameBuffer, maxDelay tim
 	return c.limits.OnEnqueue
 }
 
-// takeFrames appends the urgent frames to frames, and then others up to dequeueBytes or their share.
+// takeFrames appends the urgent frames to frames, then others up to dequeueBytes or their share, and at most one bulk frame.
 // They remain part of queuedBytes, with cost.
 func (c *Conn) takeFrames(frames []frameBuffer) (taken []frameBuffer, cost int, marker uint32) {
 	c.mutex.Lock()
@@ -274,19 +275,8 @@ func (c *Conn) takeFrames(frames []frameBuffer) (taken []frameBuffer, cost int, 
 	c.urgentQueue, c.queue, c.marker = removeFrames(c.urgentQueue, len(c.urgentQueue)), removeFrames(c.queue, count), 0
 	c.urgentBytes = 0
 	c.stopFlushTimer()
-	return taken, cost, marker
-}
-
-// dropObsoleteFrames requires the mutex.
-func (c *Conn) dropObsoleteFrames() {
-	c.urgentQueue = slices.DeleteFunc(c.urgentQueue, func(frame frameBuffer) bool {
-		isObsolete := frame.isObsolete != nil && frame.isObsolete()
-		if isObsolete {
-			c.queuedBytes -= getQueueCost(frame.data)
-			wait.SendSignal(c.dequeued)
-		}
-		return isObsolete
-	})
+	taken, bulkCost := c.takeBulkFrame(taken, cost)
+	return taken, cost + bulkCost, marker
 }
 
 // removeFrames removes the first count frames. An emptied queue keeps its backing array.

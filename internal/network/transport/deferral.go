@@ -10,12 +10,13 @@ import (
 
 // SendDeferred is Send, but message waits for up to maxDelay to share a packet with a later frame.
 func (c *Conn) SendDeferred(message proto.Message, maxDelay time.Duration) {
-	c.enqueueFrame(&c.queue, encodeMessage(message, borrowBuffer), maxDelay)
+	frame := encodeMessage(message, borrowBuffer)
+	c.enqueueFrame(frame.data, maxDelay, func() { c.queue = append(c.queue, frame) })
 }
 
 // SendDeferredFrame is SendFrame with the maxDelay of SendDeferred.
 func (c *Conn) SendDeferredFrame(frame []byte, maxDelay time.Duration) {
-	c.enqueueFrame(&c.queue, frameBuffer{data: frame}, maxDelay)
+	c.enqueueFrame(frame, maxDelay, func() { c.queue = append(c.queue, frameBuffer{data: frame}) })
 }
 
 // wakeWriter lets the writer run within maxDelay. It requires the mutex.

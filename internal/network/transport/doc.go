@@ -28,10 +28,14 @@
 // and envelopes have their own encodings. The lengths 0xffffffff (keepalive) and 0xfffffffe
 // (striping) are markers without content.
 //
-// A connection delivers frames in order, or ends. Only an urgent frame, which the SDK uses for
-// envelopes, overtakes queued frames. Jobs and pings must still advance while envelopes saturate
-// the link, so the other frames get at least 1/urgentShareDivisor of the urgent bytes. An envelope
-// that nobody waits for any longer is dropped from the queue.
+// A connection delivers frames in order, or ends. The SDK's envelopes are the two exceptions:
+//
+//   - An urgent frame, the envelope of small calls, overtakes queued frames. Jobs and pings must still
+//     advance while those saturate the link, so they get at least 1/urgentShareDivisor of the urgent bytes.
+//   - A bulk frame, the envelope of a large call, is overtaken by all others except its own jobs and release.
+//
+// An envelope that nobody waits for any longer is dropped from the queue. The jobs of a dropped
+// bulk frame lose their content, but are still sent, so that the party erases their nonces.
 //
 // A deferred frame waits for a stated time, unless another frame is sent first. A packet costs far
 // more CPU time than a small frame, so the frames of one envelope share as few as they can.
