@@ -49,6 +49,8 @@ type Client struct {
 	submitted list.List
 	// openedCost and closedCost are sums over all tickets. An old one counts as closed.
 	openedCost, closedCost float64
+	// unreleased holds the tickets that are not part of closedCost, oldest first.
+	unreleased list.List
 	// recentCost is that of the delivered requests, without their envelopes.
 	recentCost decayingSum
 	// share is the client's fraction of the shared credits.
@@ -129,8 +131,10 @@ func (c *Client) IsOverdrawn(now time.Time) bool {
 }
 
 // computeOverdraft returns the part of openCost that a client would not have sent if it followed its grant.
+// It adds the client's equal part of the submitter's abandoned cost to openCost.
 func (c *Client) computeOverdraft(now time.Time, openCost float64) float64 {
-	return max(openCost-overdraftFactor*c.computeLimit(now), 0)
+	abandonedCost := c.window.abandonedCosts[c.submitterID] / max(len(c.window.submitters[c.submitterID]), 1)
+	return max(openCost+float64(abandonedCost)-overdraftFactor*c.computeLimit(now), 0)
 }
 
 // computeFloor returns the client's part of the least window. A wait for processors lowers it in an

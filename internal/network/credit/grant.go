@@ -29,6 +29,7 @@
 //
 // A grant never refuses an envelope. A party only defers one that far exceeds the grant, and only while
 // another client is saturated or exceeds its grant too. All clients share one tolerance (see Ticket.MustYield).
+// An envelope counts until it is applied, even if its client has ended the submission (see Ticket.MarkAbandoned).
 package credit
 
 import (

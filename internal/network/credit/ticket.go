@@ -9,10 +9,10 @@ import (
 type Ticket struct {
 	client *Client
 	cost   float64
-	// precedingCost is the client's openedCost before this ticket.
+	// precedingCost, less the client's closedCost, is the cost of the earlier tickets in Client.unreleased.
 	precedingCost float64
-	// isReleased means that cost is part of the client's closedCost.
-	isReleased bool
+	// unreleasedElement is nil once cost is part of the client's closedCost.
+	unreleasedElement *list.Element
 	// submittedAt and committedAt are zero until those events.
 	openedAt, submittedAt, committedAt time.Time
 	// openJobCount jobs are unanswered, and the latest answer was at answeredAt.
@@ -32,7 +32,7 @@ func (c *Client) OpenTicket(now time.Time, requestCount, byteCount int) *Ticket 
 	c.window.mutex.Lock()
 	defer c.window.mutex.Unlock()
 	opened := &Ticket{client: c, cost: EnvelopeCost + ComputeCost(requestCount, byteCount), precedingCost: c.openedCost, openedAt: now}
-	c.openedCost += opened.cost
+	c.openedCost, opened.unreleasedElement = c.openedCost+opened.cost, c.unreleased.PushBack(opened)
 	if c.throughput.isIdle(now) {
 		c.latencies = latencies{}
 	}
@@ -66,8 +66,34 @@ func (t *Ticket) MarkOld() {
 }
 
 func (t *Ticket) releaseOverdraft() {
-	if !t.isReleased {
-		t.isReleased, t.client.closedCost = true, t.client.closedCost+t.cost
+	if t.unreleasedElement == nil {
+		return
+	}
+	// The end of a later ticket makes no room for an earlier one.
+	for earlier := t.unreleasedElement.Prev(); earlier != nil; earlier = earlier.Prev() {
+		earlier.Value.(*Ticket).precedingCost += t.cost
+	}
+	t.client.unreleased.Remove(t.unreleasedElement)
+	t.unreleasedElement, t.client.closedCost = nil, t.client.closedCost+t.cost
+}
+
+// MarkAbandoned precedes the Close of a submission whose envelope stays in the mempool. Its cost then counts towards
+// the overdraft of the submitter's clients, future ones included, until the caller calls releaseCost once.
+func (t *Ticket) MarkAbandoned() (releaseCost func()) {
+	w, submitterID, cost := t.client.window, t.client.submitterID, int(t.cost)
+	w.addAbandonedCost(submitterID, cost)
+	return func() { w.addAbandonedCost(submitterID, -cost) }
+}
+
+func (w *Window) addAbandonedCost(submitterID string, cost int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.abandonedCosts == nil {
+		w.abandonedCosts = make(map[string]int)
+	}
+	w.abandonedCosts[submitterID] += cost
+	if w.abandonedCosts[submitterID] == 0 {
+		delete(w.abandonedCosts, submitterID)
 	}
 }
 

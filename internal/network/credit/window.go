@@ -46,8 +46,10 @@ type Window struct {
 	mutex sync.Mutex // guards all fields, also those of the clients and tickets
 	// submitters holds the clients by submitter ID, and has no empty slice.
 	submitters map[string][]*Client
-	throughput throughput
-	processors processorDelay
+	// abandonedCosts holds the nonzero sums of Ticket.MarkAbandoned, by submitter ID.
+	abandonedCosts map[string]int
+	throughput     throughput
+	processors     processorDelay
 	// deliveredAt is the time of the latest delivery to any client.
 	deliveredAt time.Time
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/purlane/custody/internal/network/credit"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/ordering/mempool"
 )
 
 const (
@@ -40,6 +41,9 @@ func (c *connection) openTicket(envelope *protocol.Envelope, responseByteCount u
 
 // yieldToOthers waits while running exceeds its client's grant and others lack capacity. It ends the wait once a
 // peer has taken the envelope, which this party would otherwise fetch. It fails if ctx ends meanwhile.
+//
+// An envelope that has waited until its caller is about to leave waits only for a peer. In an overload
+// the log would otherwise order nothing but envelopes whose calls end before they are signed.
 func (c *connection) yieldToOthers(ctx context.Context, running *submission, decided <-chan *decision) error {
 	defer close(running.yielded)
 	mustYield := func() bool { return running.ticket != nil && len(decided) == 0 && running.ticket.MustYield(time.Now()) }
@@ -48,8 +52,10 @@ func (c *connection) yieldToOthers(ctx context.Context, running *submission, dec
 	}
 	acknowledged, stopWatching := c.server.config.WatchEnvelope(running.envelope.Digest)
 	defer stopWatching()
+	staleAt := time.UnixMilli(int64(running.envelope.NotAfterMS)).Add(-mempool.MinAwaitedLifetime)
+	isStale := func() bool { return ctx.Err() != nil || time.Now().After(staleAt) }
 	// Only the oldest waiting submission of a connection polls. Hundreds would keep consensus from a processor.
-	for previousYielded := running.previousYielded; mustYield(); {
+	for previousYielded := running.previousYielded; mustYield() || len(decided) == 0 && isStale(); {
 		var poll <-chan time.Time
 		if previousYielded == nil {
 			poll = time.After(yieldInterval)
@@ -61,7 +67,12 @@ func (c *connection) yieldToOthers(ctx context.Context, running *submission, dec
 			previousYielded = nil
 		case <-poll:
 		case <-ctx.Done():
-			return context.Cause(ctx)
+			select {
+			case <-acknowledged:
+				return nil
+			default:
+				return context.Cause(ctx)
+			}
 		}
 	}
 	return nil

@@ -19,13 +19,17 @@ func TestPongGrantsCreditsOnlyToASubmitter(t *testing.T) {
 	}
 }
 
-// startYielding returns once a flooder's first admittedCount envelopes are submitted, and has checked that the others wait.
-func (f *fixture) startYielding(t *testing.T, envelopeCount uint64) (flooder client, admittedCount int) {
+func (f *fixture) addSaturatedClient() {
 	other := f.window.AddClient("other")
 	other.OpenTicket(time.Now(), 1, 1).MarkSubmitted(time.Now().Add(-time.Minute), 0)
 	// A sample from the future does not decay during the test.
 	other.OpenTicket(time.Now(), 1, 1).MarkSubmitted(time.Now().Add(time.Hour), time.Minute)
-	relaytest.WaitUntil(t, "the other client is saturated", func() bool { return f.window.GetStatus(time.Now()).SaturatedCount == 1 })
+	relaytest.WaitUntil(f.t, "the other client is saturated", func() bool { return f.window.GetStatus(time.Now()).SaturatedCount == 1 })
+}
+
+// startYielding returns once a flooder's first admittedCount envelopes are submitted, and has checked that the others wait.
+func (f *fixture) startYielding(t *testing.T, envelopeCount uint64) (flooder client, admittedCount int) {
+	f.addSaturatedClient()
 	const requestCount = 60
 	flooder, envelope := f.dialAs("backend"), f.buildRequests("backend", requestCount)
 	for id := range envelopeCount {

@@ -2,8 +2,10 @@ package clientapi
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/purlane/custody/internal/network/credit"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/chain"
 	"github.com/purlane/custody/internal/replica/state"
@@ -26,6 +28,8 @@ type decision struct {
 	byteCount  int
 	// applyDelay is that of the block.
 	applyDelay time.Duration
+	// readCount is that of relay.Submission.SetOutcome.
+	readCount atomic.Int64
 }
 
 // decisionQueue holds the decisions of one submitter in block order.
@@ -42,13 +46,20 @@ type Outcomes struct {
 	queues    map[string]*decisionQueue // by submitter ID, and never empty
 	byteCount int
 	waiters   map[protocol.Digest]map[chan *decision]struct{}
+	abandoned map[protocol.Digest]abandonedEnvelope
+}
+
+// abandonedEnvelope is in the mempool although its submission has ended.
+type abandonedEnvelope struct {
+	notAfterMS  uint64
+	releaseCost func()
 }
 
 // NewOutcomes returns an empty set of outcomes.
 func NewOutcomes() *Outcomes {
 	return &Outcomes{
 		decisions: make(map[protocol.Digest]*decision), queues: make(map[string]*decisionQueue),
-		waiters: make(map[protocol.Digest]map[chan *decision]struct{}),
+		waiters: make(map[protocol.Digest]map[chan *decision]struct{}), abandoned: make(map[protocol.Digest]abandonedEnvelope),
 	}
 }
 
@@ -62,7 +73,10 @@ func (o *Outcomes) RecordBlock(applied chain.AppliedBlock) {
 		if !outcome.Applied || envelope.Kind == protocol.KindCeremony {
 			continue
 		}
-		decided := &decision{outcome, applied.Head, envelope.Digest, envelope.NotAfterMS, estimateSize(outcome), applied.ApplyDelay}
+		decided := &decision{
+			outcome: outcome, head: applied.Head, digest: envelope.Digest, notAfterMS: envelope.NotAfterMS,
+			byteCount: estimateSize(outcome), applyDelay: applied.ApplyDelay,
+		}
 		queue := o.queues[envelope.SubmitterID]
 		if queue == nil {
 			queue = new(decisionQueue)
@@ -75,6 +89,12 @@ func (o *Outcomes) RecordBlock(applied chain.AppliedBlock) {
 			waiter <- decided
 		}
 		delete(o.waiters, decided.digest)
+	}
+	for digest, envelope := range o.abandoned {
+		if o.decisions[digest] != nil || envelope.notAfterMS < applied.Block.TimestampMS {
+			envelope.releaseCost()
+			delete(o.abandoned, digest)
+		}
 	}
 	for submitterID, queue := range o.queues {
 		for len(queue.decisions) > 0 && queue.decisions[0].notAfterMS < applied.Block.TimestampMS {
@@ -90,6 +110,16 @@ func (o *Outcomes) RecordBlock(applied chain.AppliedBlock) {
 			}
 		}
 		o.removeOldest(largestID)
+	}
+}
+
+// addAbandoned keeps the cost of ticket charged until envelope is applied or expires. A
+// submitter could otherwise fill the mempool beyond its grant by ending each submission at once.
+func (o *Outcomes) addAbandoned(envelope *protocol.Envelope, ticket *credit.Ticket) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if _, isCharged := o.abandoned[envelope.Digest]; !isCharged && o.decisions[envelope.Digest] == nil {
+		o.abandoned[envelope.Digest] = abandonedEnvelope{envelope.NotAfterMS, ticket.MarkAbandoned()}
 	}
 }
 

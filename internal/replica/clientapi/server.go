@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"encoding/hex"
 	"log/slog"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -100,9 +101,7 @@ type Server struct {
 	clientWarnings rate.Sometimes
 	failures       *prometheus.CounterVec
 
-	// overdraftDecoding lets the clients that exceed their grants take one processor in all. With
-	// one for each connection, every step of consensus would wait behind all their envelopes.
-	overdraftDecoding sync.Mutex
+	overdraftDecoding *decodingLimiter
 
 	mutex sync.Mutex // guards groups, the conns of each, and largeFrameSenders
 	// groups is indexed by submitter ID, by retiredKeyPrefix and a retired key, or by "" for all unknown keys.
@@ -129,6 +128,7 @@ func NewServer(config Config) *Server {
 		config: config, submissionBudget: quota.NewBudget(maxOpenSubmissionBytes), groups: make(map[string]*connectionGroup),
 		sockets: transport.NewSocketBudget(descriptors.GetReplicaConnectionLimit), socketWarnings: rate.Sometimes{Interval: time.Minute},
 		keyHints: rate.NewLimiter(keyHintRate, keyHintBurst), derivations: semaphore.NewWeighted(1),
+		overdraftDecoding: newDecodingLimiter(runtime.GOMAXPROCS(0)),
 		largeFrameSenders: make(map[bool][]*transport.Conn), clientWarnings: rate.Sometimes{Interval: time.Minute},
 		failures: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "custody_client_failures_total", Help: "Client submissions that got no answer from finalized state.",

@@ -49,7 +49,7 @@ type submission struct {
 }
 
 // parseFrame applies the connection's limits before it allocates the envelope.
-func (c *connection) parseFrame(frame []byte) (*protocol.Envelope, error) {
+func (c *connection) parseFrame(frame []byte) (envelope *protocol.Envelope, err error) {
 	if c.submitterID == "" && protocol.IsPackedFrame(frame) {
 		if _, isRetired := c.server.config.Machine.FindKeyOwner(c.conn.GetPeerKey()); !isRetired {
 			return nil, errUnknownKey // Only a submitter can make the replica decode a frame.
@@ -57,11 +57,12 @@ func (c *connection) parseFrame(frame []byte) (*protocol.Envelope, error) {
 		decodedSize, _ := protocol.GetDecodedSize(frame) // ParseFrame reports the error.
 		c.server.limitLargeFrameSenders(c, decodedSize)
 	}
-	if c.credits != nil && c.credits.IsOverdrawn(time.Now()) {
-		c.server.overdraftDecoding.Lock()
-		defer c.server.overdraftDecoding.Unlock()
+	decode := func() { envelope, err = protocol.ParseFrame(frame) }
+	if c.credits == nil || !c.credits.IsOverdrawn(time.Now()) {
+		decode()
+	} else if err := c.server.overdraftDecoding.runDecoding(c.conn.Context(), decode); err != nil {
+		return nil, err
 	}
-	envelope, err := protocol.ParseFrame(frame)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalidInput, err)
 	}
@@ -162,7 +163,7 @@ func (c *connection) runSubmission(ctx context.Context, running *submission) *wi
 		return response
 	}
 	c.conn.SendDeferred(response, running.signing.GetMaxOutcomeDelay())
-	running.signing.SetOutcome(decided.outcome.Indexes, outcome.TreeSize)
+	running.signing.SetOutcome(decided.outcome.Indexes, outcome.TreeSize, &decided.readCount)
 	timeout.Reset(health.JobTimeout)
 	if _, err := c.server.config.WaitForHead(ctx, outcome.TreeSize); err == nil {
 		running.ticket.MarkCommitted(time.Now(), decided.applyDelay)
@@ -193,6 +194,9 @@ func (c *connection) obtainDecision(ctx context.Context, running *submission, ti
 	case known := <-decided:
 		return known, nil
 	case <-ctx.Done():
+		if running.ticket != nil && !running.isOld.Load() && !config.Machine.WasApplied(envelope.Digest) {
+			config.Outcomes.addAbandoned(envelope, running.ticket)
+		}
 		return nil, context.Cause(ctx)
 	}
 }

@@ -1,6 +1,9 @@
 package relay
 
-import "strconv"
+import (
+	"strconv"
+	"time"
+)
 
 // FillWaitingBudget leaves no room for a job that waits. The account "0" then holds most of that budget.
 func (r *Relay) FillWaitingBudget() {
@@ -13,3 +16,14 @@ func (r *Relay) FillWaitingBudget() {
 
 // ReleaseWaitingBytes reverses a part of FillWaitingBudget.
 func (r *Relay) ReleaseWaitingBytes(byteCount int) { r.waitingBudget.ReleaseBytes("0", byteCount) }
+
+// ExhaustRepeatedReads makes the repeated reads of every existing account wait for an hour.
+func (r *Relay) ExhaustRepeatedReads() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, existing := range r.accounts {
+		for range time.Hour / time.Second * repeatedReadRate / repeatedReadBurst {
+			existing.repeatedReads.ReserveN(time.Now(), repeatedReadBurst)
+		}
+	}
+}

@@ -247,6 +247,6 @@ func (f *fixture) logRequests(submission *testSubmission) (checkpoint *wire.Chec
 		checkpoint = f.AppendRecords(relaytest.NewRequest(sha256.Sum256(request.KeyID), request.GetMessage()))
 		indexes = append(indexes, checkpoint.Size-1)
 	}
-	submission.SetOutcome(indexes, checkpoint.Size)
+	submission.SetOutcome(indexes, checkpoint.Size, new(atomic.Int64))
 	return checkpoint
 }

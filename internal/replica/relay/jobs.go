@@ -258,10 +258,14 @@ func (j *job) collectEvidence(evidence *wire.JobEvidence) (messages [][]byte, er
 	case <-j.ctx.Done():
 		return nil, context.Cause(j.ctx)
 	}
-	if j.request.Kind != wire.Job_KIND_CHECKPOINT {
-		if messages, err = j.readEntries(evidence); err != nil {
-			return nil, err
-		}
+	switch j.request.Kind {
+	case wire.Job_KIND_PAYOUTS:
+		messages, err = j.readEntries(evidence)
+	case wire.Job_KIND_READ:
+		messages, err = j.readEntriesAtRate(evidence)
+	}
+	if err != nil {
+		return nil, err
 	}
 	if j.request.Kind == wire.Job_KIND_PAYOUTS && j.id == 0 {
 		late, err := j.buildLateJob(evidence, messages)

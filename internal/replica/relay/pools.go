@@ -24,10 +24,10 @@ const (
 // account is a submitter or a party. It outlives its connections, so reconnecting
 // resets no limit.
 type account struct {
-	name                       string
-	depthChanges               *rate.Limiter
-	reads                      *semaphore.Weighted
-	forwardedJobs, refusedJobs prometheus.Counter
+	name                        string
+	depthChanges, repeatedReads *rate.Limiter
+	reads                       *semaphore.Weighted
+	forwardedJobs, refusedJobs  prometheus.Counter
 }
 
 // Coordinator is the pools and jobs of one connection. Only the goroutine that
@@ -62,6 +62,7 @@ func (r *Relay) AddCoordinator(conn *transport.Conn, accountName string) *Coordi
 	if r.accounts[accountName] == nil {
 		r.accounts[accountName] = &account{
 			name: accountName, depthChanges: rate.NewLimiter(maxDepthChangeRate, maxDepthChangeRate), reads: semaphore.NewWeighted(maxConcurrentReads),
+			repeatedReads: rate.NewLimiter(repeatedReadRate, repeatedReadBurst),
 			forwardedJobs: r.jobCounters.WithLabelValues(accountName, "forwarded"), refusedJobs: r.jobCounters.WithLabelValues(accountName, "refused"),
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -137,7 +138,7 @@ func TestFirstReadFetchesAllArchivedMessagesTogetherWithinOneSecond(t *testing.T
 		f.archived.Store(indexes[i], true)
 		builder.AddRequest(fmt.Sprint(i), "", nil)
 	}
-	f.openSubmission(builder.Sign(protocol.Digest{}, time.Now(), protocoltest.DeriveKey("backend"))).SetOutcome(indexes, checkpoint.Size)
+	f.openSubmission(builder.Sign(protocol.Digest{}, time.Now(), protocoltest.DeriveKey("backend"))).SetOutcome(indexes, checkpoint.Size, new(atomic.Int64))
 	sentAt := time.Now()
 	c.sendJob(c.newJob(wire.Job_KIND_READ, positions...))
 	f.cosigned <- checkpoint
@@ -162,7 +163,7 @@ func TestReadTellsSlowArchiveFromAbsentMessage(t *testing.T) {
 		f.isArchiveSlow.Store(isSlow)
 		builder := protocol.NewEnvelopeBuilderOfKind(protocol.KindLookups, "backend")
 		builder.AddRequest("id", "", nil)
-		f.openSubmission(builder.Sign(protocol.Digest{}, time.Now(), protocoltest.DeriveKey("backend"))).SetOutcome([]uint64{checkpoint.Size - 1}, checkpoint.Size)
+		f.openSubmission(builder.Sign(protocol.Digest{}, time.Now(), protocoltest.DeriveKey("backend"))).SetOutcome([]uint64{checkpoint.Size - 1}, checkpoint.Size, new(atomic.Int64))
 		c.sendJob(c.newJob(wire.Job_KIND_READ, 0))
 		f.cosigned <- checkpoint
 		if result := c.receiveResponse().GetResult(); len(result.GetMessages()) != 1 || result.HasPendingMessages != isSlow {
@@ -182,7 +183,7 @@ func TestLookupReadsTheStoredMessageAndSignsTheSentOne(t *testing.T) {
 		builder.AddRequest("id", "", nil)
 		submission := f.openSubmission(builder.Sign(protocol.Digest{}, time.Now(), protocoltest.DeriveKey("backend")))
 		c.sendJob(c.newJob(wire.Job_KIND_READ, 0))
-		submission.SetOutcome([]uint64{index}, checkpoint.Size)
+		submission.SetOutcome([]uint64{index}, checkpoint.Size, new(atomic.Int64))
 		f.cosigned <- checkpoint
 		if result := c.receiveResponse().GetResult(); len(result.GetMessages()) != 1 || string(result.Messages[0]) != expected || result.Entries.IndexDeltas[0] != int64(index) {
 			t.Fatalf("got result %v, expected entry %d with message %q", result, index, expected)

@@ -26,9 +26,10 @@ type Submission struct {
 	// openJobCount jobs of first sessions are unanswered.
 	openJobCount atomic.Int32
 	// decided is closed once the fields below are set.
-	decided  chan struct{}
-	indexes  []uint64
-	treeSize uint64
+	decided   chan struct{}
+	indexes   []uint64
+	treeSize  uint64
+	readCount *atomic.Int64
 }
 
 // NewSubmission returns a submission without an outcome. Its jobs are refused when ctx ends.
@@ -37,9 +38,10 @@ func NewSubmission(ctx context.Context, envelope *protocol.Envelope, ticket *cre
 }
 
 // SetOutcome takes the Indexes of the envelope's state.Outcome, and the size of the
-// tree at the end of its block. Call it once.
-func (c *Submission) SetOutcome(indexes []uint64, treeSize uint64) {
-	c.indexes, c.treeSize = indexes, treeSize
+// tree at the end of its block. Call it once. readCount counts the positions
+// of jobs of KIND_READ, and must be the same for all submissions of the envelope.
+func (c *Submission) SetOutcome(indexes []uint64, treeSize uint64, readCount *atomic.Int64) {
+	c.indexes, c.treeSize, c.readCount = indexes, treeSize, readCount
 	close(c.decided)
 }
 
