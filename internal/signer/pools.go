@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/signer/nonce"
@@ -20,6 +21,9 @@ const (
 
 	// maxReservedNonces bounds the reservations, which are beyond the budget.
 	maxReservedNonces = 2 * wire.MaxPoolDepth
+
+	// A pool's usedDepth falls by 1/useDecayDivisor in each reclaimInterval, so that a pause in its load causes no eviction.
+	useDecayDivisor = 8
 
 	// maxPools exceeds the connections that a replica accepts from all submitters and parties.
 	maxPools           = 1 << 18
@@ -44,6 +48,8 @@ type pool struct {
 	requestedDepth, fairDepth, grantedDepth int
 	// maxFairDepth is the fairDepth that the pool would have at a larger requestedDepth.
 	maxFairDepth int
+	// takenCount nonces were taken in this reclaimInterval, and usedDepth is the decaying peak of that number.
+	takenCount, usedDepth int
 	// reservedDepth covers the largest job of requestedDepth. It counts while the pool is in reservedPools.
 	reservedDepth int
 	// pendingCount is the number of nonces that running refills will add.
@@ -119,22 +125,23 @@ func (s *scheduler) closePool(id uint64) {
 // grantDepths divides the budget among the accounts, and each account's part
 // among its pools. Only reservedPools may hold the nonces of a full job beyond that,
 // since idle coordinators would otherwise take all of nonceCapacity.
+//
+// An idle gateway requests as many nonces as a busy one. So up to half of the budget first covers the nonces that the pools use.
 func (s *scheduler) grantDepths() {
-	accountDemands := make([]int, len(s.accounts))
+	demands := make([][]depthDemand, len(s.accounts))
 	for i, owner := range s.accounts {
 		for _, target := range owner.pools {
-			accountDemands[i] += target.requestedDepth
+			demands[i] = append(demands[i], depthDemand{maxDepth: min(target.usedDepth, target.requestedDepth)})
 		}
 	}
-	accountShare := min(computeFairShare(accountDemands, s.limits.budget), s.limits.budget)
-	for _, owner := range s.accounts {
-		poolDemands := make([]int, len(owner.pools))
-		for i, target := range owner.pools {
-			poolDemands[i] = target.requestedDepth
+	for i, share := range computePoolShares(demands, s.limits.budget/2) {
+		for j, target := range s.accounts[i].pools {
+			demands[i][j] = depthDemand{minDepth: demands[i][j].getDepth(share), maxDepth: target.requestedDepth}
 		}
-		poolShare := computeFairShare(poolDemands, accountShare)
-		for _, target := range owner.pools {
-			target.maxFairDepth, target.fairDepth = poolShare, min(target.requestedDepth, poolShare)
+	}
+	for i, share := range computePoolShares(demands, s.limits.budget) {
+		for j, target := range s.accounts[i].pools {
+			target.maxFairDepth, target.fairDepth = max(share, demands[i][j].minDepth), demands[i][j].getDepth(share)
 			target.grantedDepth = target.fairDepth
 		}
 	}
@@ -143,17 +150,59 @@ func (s *scheduler) grantDepths() {
 	}
 }
 
-// computeFairShare returns the largest limit under which the sum of demands fits
-// capacity (max-min fairness). It sorts demands.
-func computeFairShare(demands []int, capacity int) int {
-	slices.Sort(demands)
-	for i, demand := range demands {
-		if share := capacity / (len(demands) - i); demand > share {
-			return share
+// depthDemand bounds the depth of a pool, or the sum of an account's.
+type depthDemand struct{ minDepth, maxDepth int }
+
+func (d depthDemand) getDepth(share int) int { return max(d.minDepth, min(d.maxDepth, share)) }
+
+// computePoolShares takes the demands of each account's pools, and returns the share of a pool of each account.
+func computePoolShares(demands [][]depthDemand, capacity int) []int {
+	accountDemands, shares := make([]depthDemand, len(demands)), make([]int, len(demands))
+	for i := range demands {
+		for _, demand := range demands[i] {
+			accountDemands[i].minDepth += demand.minDepth
+			accountDemands[i].maxDepth += demand.maxDepth
 		}
-		capacity -= demand
 	}
-	return math.MaxInt
+	accountShare := min(computeFairShare(accountDemands, capacity), capacity)
+	for i := range demands {
+		shares[i] = computeFairShare(demands[i], max(accountShare, accountDemands[i].minDepth))
+	}
+	return shares
+}
+
+// computeFairShare returns the largest share under which the sum of the depths fits capacity
+// (max-min fairness), or math.MaxInt if any does. The sum of the minimums must fit.
+func computeFairShare(demands []depthDemand, capacity int) int {
+	exceedsCapacity := func(share int) bool {
+		totalDepth := 0
+		for _, demand := range demands {
+			totalDepth += demand.getDepth(share)
+		}
+		return totalDepth > capacity
+	}
+	if !exceedsCapacity(math.MaxInt) {
+		return math.MaxInt
+	}
+	return sort.Search(capacity+1, exceedsCapacity) - 1
+}
+
+// recordUse divides the budget again at once if the pool's use has outgrown its depth. That doubles its usedDepth,
+// so no coordinator can cause more than a few divisions before the next decay.
+func (s *scheduler) recordUse(target *pool, nonceCount int) {
+	target.takenCount += nonceCount
+	if target.fairDepth < target.requestedDepth && target.takenCount > 2*max(target.usedDepth, target.fairDepth) {
+		target.usedDepth = target.takenCount
+		s.grantDepths()
+	}
+}
+
+// decayUse ends a reclaimInterval.
+func (s *scheduler) decayUse() {
+	for _, target := range s.pools {
+		target.usedDepth, target.takenCount = max(target.takenCount, target.usedDepth*(useDecayDivisor-1)/useDecayDivisor), 0
+	}
+	s.grantDepths()
 }
 
 // selectRefill returns the least recently refilled of the account's pools that are below their
@@ -203,7 +252,11 @@ func (s *scheduler) takeNonces(nonces *wire.NonceRange) (*nonce.Batch, error) {
 	if nonces.GetCount() < 1 || nonces.GetCount() > wire.MaxSigningItems {
 		return nil, fmt.Errorf("job has %d nonces, expected 1 to %d", nonces.GetCount(), wire.MaxSigningItems)
 	}
-	return source.nonces.TakeNonces(nonces.FirstSequence, int(nonces.Count))
+	taken, err := source.nonces.TakeNonces(nonces.FirstSequence, int(nonces.Count))
+	if err == nil {
+		s.recordUse(source, int(nonces.Count))
+	}
+	return taken, err
 }
 
 // refillPool releases the mutex while it generates nonces.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/test/assert"
@@ -73,5 +74,63 @@ func TestCommitmentsNameAFairDepthOnlyIfItLimitsAJob(t *testing.T) {
 		if distinct := slices.Compact(announced); !slices.Equal(distinct, []uint32{expected}) {
 			t.Errorf("%d pools were told %v, expected %d", poolCount, distinct, expected)
 		}
+	}
+}
+
+// spendNonces takes all of a pool's nonces, as a coordinator does that lacks some, and lets the signer refill it.
+func (f *fixture) spendNonces(poolID uint64, firstSequence int) (nextSequence int) {
+	for count := f.pools[poolID].nonces.CountUnused(); count > 0; count -= wire.MaxSigningItems {
+		nonces := &wire.NonceRange{PoolId: poolID, FirstSequence: uint64(firstSequence), Count: uint32(min(count, wire.MaxSigningItems))}
+		assert.RequireValue(f.takeNonces(nonces)).EraseNonces()
+		firstSequence += int(nonces.Count)
+	}
+	f.runTasks()
+	return firstSequence
+}
+
+func TestBusyPoolGetsItsDepthBesideIdleOnes(t *testing.T) {
+	const poolCount, busyID = 16, 0
+	f := newFixture(t)
+	for id := range uint64(poolCount) {
+		f.requestDepth(id, strconv.FormatUint(max(id, 7), 10), maxDepth) // The first eight pools share an account.
+	}
+	f.runTasks()
+	idleDepth, sequence := f.pools[poolCount-1].grantedDepth, 0
+	for range 8 {
+		sequence = f.spendNonces(busyID, sequence)
+	}
+	if count := f.pools[busyID].nonces.CountUnused(); count != maxDepth {
+		t.Errorf("after eight refills the busy pool has %d nonces, expected %d", count, maxDepth)
+	}
+	totalDepth := 0
+	for _, open := range f.pools {
+		totalDepth += open.grantedDepth
+	}
+	if depth := f.pools[poolCount-1].grantedDepth; totalDepth > poolBudget || depth < idleDepth/2 {
+		t.Errorf("all pools have the depth %d and an idle one %d, expected at most %d and at least %d", totalDepth, depth, poolBudget, idleDepth/2)
+	}
+	for range 64 {
+		f.reclaimMemory(time.Now())
+	}
+	if depth := f.pools[poolCount-1].grantedDepth; depth < idleDepth {
+		t.Errorf("after the load an idle pool has the depth %d, expected %d", depth, idleDepth)
+	}
+}
+
+func TestBusyPoolsLeaveHalfOfItsShareToAnIdleAccount(t *testing.T) {
+	const poolCount, idleID = 8, 7
+	f := newFixture(t)
+	for id := range uint64(poolCount) {
+		f.requestDepth(id, strconv.FormatUint(id, 10), maxDepth)
+	}
+	f.runTasks()
+	var sequences [idleID]int
+	for range 8 {
+		for id := range sequences {
+			sequences[id] = f.spendNonces(uint64(id), sequences[id])
+		}
+	}
+	if depth := f.pools[idleID].grantedDepth; depth < poolBudget/poolCount/2 {
+		t.Errorf("the idle pool has the depth %d, expected at least %d", depth, poolBudget/poolCount/2)
 	}
 }

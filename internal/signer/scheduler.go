@@ -138,6 +138,7 @@ func (s *scheduler) reclaimMemory(now time.Time) {
 			s.abortJob(id, errExpired)
 		}
 	}
+	s.decayUse()
 	s.evictPools()
 	s.hasWork.Signal()
 }
