@@ -50,6 +50,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [The SDK as coordinator](sdk-coordinator.md)
 - [Limiting hedges](hedge-rate.md)
 - [A party measures only its own queue, and hedges have a budget](stalling-signer.md)
+- [A client refuses the calls that would be late](deadline-refusal.md)
 - [The envelope gap follows spare CPU time](envelope-gap.md)
 - [Bytes of the signing protocol](compact-results.md)
 - [Checkpoint signatures, and parsing them ourselves](checkpoint-signatures.md)

@@ -17,9 +17,11 @@ import (
 const maxPartyCommitments = 4 * wire.MaxPoolDepth
 
 // A party that closes its pools makes the coordinator validate commitments that are never used. On average
-// it may discard the deepest pool every discardInterval, and it may save up maxDiscardCredit.
+// it may discard the deepest pool every discardInterval, and it may save up maxDiscardCredit. Each pool
+// takes at least minDiscardTime, because its end makes the scheduler scan all open sessions.
 const (
 	discardInterval  = time.Second
+	minDiscardTime   = 20 * time.Millisecond
 	maxDiscardCredit = 8 * discardInterval
 )
 
@@ -42,7 +44,7 @@ type link struct {
 func (l *link) discardPool(now time.Time, poolID uint64) {
 	if queue := l.queues[poolID]; queue != nil {
 		debt := max(l.pausedUntil.Sub(now), -maxDiscardCredit)
-		l.pausedUntil = now.Add(debt + discardInterval*time.Duration(queue.commitmentCount)/wire.MaxPoolDepth)
+		l.pausedUntil = now.Add(debt + max(discardInterval*time.Duration(queue.commitmentCount)/wire.MaxPoolDepth, minDiscardTime))
 		delete(l.queues, poolID)
 	}
 }
@@ -130,12 +132,23 @@ func (c *Coordinator) HandleResponse(id protocol.PartyID, response *wire.ClientR
 			return err
 		}
 	case *wire.ClientResponse_ClosedPool:
-		c.stepScheduler(func(now time.Time) {
-			c.links[id-1].discardPool(now, body.ClosedPool)
-			c.scheduler.ClosePool(now, id, body.ClosedPool)
-		})
+		c.closePool(id, body.ClosedPool)
 	}
 	return nil
+}
+
+// closePool ignores a pool that is not open, since no job can wait for it. So the
+// pause before a new pool's commitments also bounds the rate of the notices that have a cost.
+func (c *Coordinator) closePool(id protocol.PartyID, poolID uint64) {
+	c.mutex.Lock()
+	isOpen := c.links[id-1].queues[poolID] != nil
+	c.mutex.Unlock()
+	if isOpen {
+		c.stepScheduler(func(now time.Time) {
+			c.links[id-1].discardPool(now, poolID)
+			c.scheduler.ClosePool(now, id, poolID)
+		})
+	}
 }
 
 // ServeConnection receives on a connection that carries nothing but signing, until it ends.

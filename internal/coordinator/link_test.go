@@ -59,6 +59,32 @@ func TestPartyThatKeepsClosingPoolsIsSlowedDown(t *testing.T) {
 	})
 }
 
+func TestNoticesOfClosedPoolsCauseFewScans(t *testing.T) {
+	const noticeCount, maxBurst, maxRate = 2000, 401, 50
+	for _, isOpenedFirst := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c, startedAt, scanCount := New(Config{}), time.Now(), 0
+			party := &c.links[0]
+			party.queues = make(map[uint64]*commitmentQueue)
+			for poolID := uint64(1); poolID <= noticeCount; poolID++ {
+				if isOpenedFirst {
+					time.Sleep(time.Until(party.pausedUntil)) // addCommitments waits so, but needs a connection.
+					assert.RequireNoError(t, party.extendQueue(&wire.NonceCommitments{PoolId: poolID}, nil))
+				}
+				assert.RequireNoError(t, c.HandleResponse(1, &wire.ClientResponse{Body: &wire.ClientResponse_ClosedPool{ClosedPool: poolID}}))
+				select {
+				case <-c.wake:
+					scanCount++
+				default:
+				}
+			}
+			if limit := maxBurst + int(maxRate*time.Since(startedAt)/time.Second); scanCount > limit || isOpenedFirst && scanCount != noticeCount {
+				t.Errorf("got %d scans in %s, expected at most %d, and one for each open pool", scanCount, time.Since(startedAt), limit)
+			}
+		})
+	}
+}
+
 func TestTaskSizeFollowsTheSmallestAnnouncement(t *testing.T) {
 	c := New(Config{})
 	for _, test := range []struct {

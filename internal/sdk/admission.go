@@ -101,7 +101,7 @@ type waitQueue struct {
 // The oldest call goes first, and waits for as long as its caller does, unless the queue
 // grows although the parties are saturated. Then the newest goes first, so that admitted calls have hardly
 // waited, and if the growth persists, the others are refused. The newest also goes first after a
-// stall in which calls have expired: draining that backlog in order would make all new calls late.
+// stall in which calls have expired: draining that backlog in order would make all new calls late. deadline.go refuses the small writes that would be late.
 //
 // It reads no clock, and is not safe for concurrent use.
 type admission struct {
@@ -120,6 +120,7 @@ type admission struct {
 	// answeredAt is the time of the latest answer, and decidedAt that of the latest call of decideCalls.
 	answeredAt, decidedAt time.Time
 	queues                [classCount]waitQueue
+	forecast              latencyForecast
 	// decided holds the calls whose verdicts decideCalls has not yet returned.
 	decided []*call
 }
@@ -196,9 +197,12 @@ func (a *admission) isExcessive() bool {
 	return a.grant.Limit > 0 && a.arrivalCost > excessiveFactor*a.grant.Limit
 }
 
-func (a *admission) admitCall(admitted *call) {
+func (a *admission) admitCall(now time.Time, admitted *call) {
 	queue := &a.queues[admitted.getClass()]
 	queue.inFlight = queue.inFlight.addLoad(admitted.load)
+	if admitted.getClass() == classWrite {
+		a.forecast.recordAdmission(now, queue.inFlight.requestCount)
+	}
 	admitted.envelopes, admitted.items = [][]item{admitted.items}, nil
 	a.recordVerdict(admitted, verdictAdmitted)
 }
@@ -215,7 +219,7 @@ func (a *admission) enqueueCall(now time.Time, arrived *call) {
 	class := arrived.getClass()
 	queue := &a.queues[class]
 	if class != classLargeWrite && queue.waiters.Len() == 0 && a.hasRoom(now, class) {
-		a.admitCall(arrived)
+		a.admitCall(now, arrived)
 		return
 	}
 	arrived.element = queue.waiters.PushBack(arrived)
@@ -254,6 +258,9 @@ func (a *admission) withdrawCall(removed *call) {
 func (a *admission) releaseLoad(now time.Time, class callClass, done load, isAnswered bool) {
 	queue := &a.queues[class]
 	queue.inFlight = queue.inFlight.subtractLoad(done)
+	if class == classWrite {
+		a.forecast.recordRelease(now, done.requestCount)
+	}
 	if isAnswered {
 		queue.excess, a.answeredAt = max(queue.excess-done.getCost(), 0), now
 	}
@@ -284,6 +291,7 @@ func (a *admission) isOverloaded(now time.Time, queue *waitQueue) bool {
 // decideCalls returns the calls that have a new verdict. It must be called after the
 // other methods, and periodically while calls wait.
 func (a *admission) decideCalls(now time.Time) (decided []*call) {
+	a.refuseLateWrites(now)
 	for class := range classCount {
 		a.measureGrowth(now, class)
 		if class == classLargeWrite {
@@ -312,7 +320,7 @@ func (a *admission) listWaiting() (calls []*call) {
 func (a *admission) admitWaiters(now time.Time, class callClass) {
 	queue, firstIndex := &a.queues[class], len(a.decided)
 	for queue.waiters.Len() > 0 && a.hasRoom(now, class) {
-		a.admitCall(a.selectWaiter(now, queue))
+		a.admitCall(now, a.selectWaiter(now, queue))
 	}
 	slices.SortStableFunc(a.decided[firstIndex:], func(x, y *call) int { return x.arrivedAt.Compare(y.arrivedAt) })
 }

@@ -2,9 +2,11 @@ package signer
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/signer/gate"
 )
@@ -23,6 +25,14 @@ const (
 
 func (j *job) isSmall() bool {
 	return j.request.GetKind() == wire.Job_KIND_PAYOUTS && j.itemCount < smallJobSize
+}
+
+// recordCheck takes the error of a job's check. An invalid package makes the gate check the whole batch
+// again, at the expense of the other accounts. So each job of that account then runs alone for health.FaultWindow.
+func (a *account) recordCheck(err error) {
+	if err != nil && !errors.Is(err, gate.ErrNoShare) {
+		a.isolatedUntil = time.Now().Add(health.FaultWindow)
+	}
 }
 
 func (s *scheduler) queueNewJob(opened *job) {
@@ -57,13 +67,21 @@ func (s *scheduler) queueSmallJobs() {
 	s.batchTimer.Stop()
 }
 
-// takeBatch removes the first job from owner's queue, and then the matching ones from the queues of all accounts, until it has maxSize items.
+// takeBatch removes the first job from owner's queue, and then the matching ones from the queues of all accounts,
+// until it has maxSize items. The jobs of an isolated account are in no batch with others.
 func (s *scheduler) takeBatch(owner *account, getQueue func(*account) *[]*job, maxSize int, isMatch func(first, other *job) bool) []*job {
 	queue := getQueue(owner)
 	first := (*queue)[0]
 	(*queue)[0], *queue = nil, (*queue)[1:]
 	batch, size := []*job{first}, first.itemCount
+	now := time.Now()
+	if now.Before(owner.isolatedUntil) {
+		return batch
+	}
 	takeMatches := func(source *account) {
+		if now.Before(source.isolatedUntil) {
+			return
+		}
 		*getQueue(source) = slices.DeleteFunc(*getQueue(source), func(other *job) bool {
 			if size >= maxSize || !isMatch(first, other) {
 				return false
@@ -103,6 +121,7 @@ func (s *scheduler) signCheckpointBatch(owner *account) {
 	s.runBatch(targets, func() { shares, errs = s.gate.SignCheckpoints(jobs...) })
 	s.isSigningCheckpoints = false
 	for i, target := range targets {
+		target.account.recordCheck(errs[i])
 		s.endJob(target, shares[i], errs[i])
 	}
 }

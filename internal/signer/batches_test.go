@@ -87,3 +87,48 @@ func TestBatchForTheLogKeyHasOneTreeHead(t *testing.T) {
 	}
 	f.checkJobEnded("cosignatures")
 }
+
+func TestAccountWithAnInvalidJobSharesNoLaterBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const accountCount = 4
+		f := newFixture(t)
+		f.openAccounts(accountCount)
+		// runRound gives each account one job, which is invalid for faultyID, and returns the number of tasks.
+		runRound := func(round, faultyID uint64) int {
+			for id := uint64(1); id <= accountCount; id++ {
+				request := newPayoutJob(id)
+				request.Id, request.Nonces.FirstSequence = round*accountCount+id, round
+				if id == faultyID {
+					request.Messages[0] = []byte("pay 999")
+				}
+				f.runCommand(&wire.SignerCommand{Body: &wire.SignerCommand_Job{Job: request}}, 100)
+			}
+			time.Sleep(batchDelay)
+			synctest.Wait()
+			return len(f.runTasks())
+		}
+		taskCounts := []int{runRound(0, 1), runRound(1, 1), runRound(2, 4), runRound(3, 4)}
+		time.Sleep(time.Minute)
+		taskCounts = append(taskCounts, runRound(4, 0))
+		if expected := []int{1, 2, 2, 3, 1}; !slices.Equal(taskCounts, expected) || len(f.results) != 4 {
+			t.Errorf("the rounds had %v tasks and %d refusals, expected %v and 4", taskCounts, len(f.results), expected)
+		}
+	})
+}
+
+func TestAccountWithFalseCosignaturesHoldsTheLogKeyForOneJob(t *testing.T) {
+	f := newFixture(t)
+	f.openAccounts(1)
+	for round, expectedCount := range []int{1, 3} {
+		for i := range uint64(3) {
+			f.runCommand(newCheckpointJob(uint64(3*round)+i+1, 1), 100)
+		}
+		f.runTasks()
+		for id := range f.jobs {
+			f.runCommand(wrapEvidence(&wire.JobEvidence{JobId: id, Checkpoint: &wire.Checkpoint{Size: 1, Root: make([]byte, 32)}}), 100)
+		}
+		if kinds := f.runTasks(); len(kinds) != expectedCount {
+			t.Errorf("round %d has the tasks %v, expected %d", round, kinds, expectedCount)
+		}
+	}
+}

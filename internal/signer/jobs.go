@@ -127,6 +127,7 @@ func (s *scheduler) prepareJobs(targets []*job) (proven []*job) {
 	s.runBatch(targets, func() { prepared, errs = s.gate.PrepareJobs(requests...) })
 	for i, target := range targets {
 		target.prepared = prepared[i]
+		target.account.recordCheck(errs[i])
 		switch {
 		case s.jobs[target.id] != target:
 		case errs[i] != nil:

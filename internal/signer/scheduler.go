@@ -40,6 +40,8 @@ type account struct {
 	newJobs, provenJobs, provenCheckpoints []*job
 	virtualTime                            time.Duration
 	busySeconds, refusals                  prometheus.Counter
+	// isolatedUntil follows the latest job that failed the gate's check.
+	isolatedUntil time.Time
 }
 
 // scheduler owns the pools and jobs of one connection to the replica, and shares

@@ -11,4 +11,7 @@ The relay had forgotten the ID and never closed that pool, so it kept a part of 
 
 **Fix.** The signer remembers an evicted ID until the relay confirms the eviction by closing the pool, and ignores depths for it meanwhile.
 
+**Other causes.** A second model looked for another way to get that message, by reading, and found none. It needs an open pool that lacks a number which it has announced. A coordinator names each number in one job,
+on the connection that announced it. The relay passes each job on or discards its nonces, but not both. A pool announces and stores its nonces under one lock. That leaves a second pool with the same ID.
+
 **Tests.** `TestDepthThatCrossesAnEvictionReopensNoPool` and `TestPoolBelongsToOneConnectionPair`.

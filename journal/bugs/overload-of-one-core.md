@@ -67,3 +67,17 @@ The last variant passes the model and is the most promising. It was not adopted,
 
 **The wait for processors faded.** The model's 4.7 s had another cause than the first round. While that round used all credits, no envelope arrived, so the measured wait for processors decayed to 0, and slow start granted 2,600 credits again.
 The measurement now keeps its value for 2 s without samples. The model's p99 fell to 2.58 s, which is the first round alone. Real processes showed no gain: 1,602 to 1,994 ms in four runs, against 1,450 to 1,936.
+
+**A smaller first window.** A trace of that test showed 3,000 requests that enter in the first 125 ms. Until then the party has seen nothing that a healthy one does not see. No variant reached 2 s in the model.
+
+| Variant | The model's p99, ms | p99 of the first second of one client at 12,000/s, ms | Other tests of the model that fail |
+|---|--:|--:|--:|
+| unchanged | 2,580 | 170 | 0 |
+| a window of 300 credits and twice the delivered cost | 3,070 | 310 | 19 |
+| the same from 1,500 | 2,800 | 180 | 12 |
+| the same from 2,000 | 2,680 | 170 | 12 |
+| 1,500 credits for the first 200 ms only | 2,160 | 180 | 5 |
+
+In the last variant no envelope arrives while the window is full, so the party still has no measurement when slow start opens it. Distant clients lose a round trip.
+
+The [refusal of late calls](../deadline-refusal.md) changes nothing here. Four runs on real processes with AVX-512 and a busy machine had 1,524 to 1,974 ms with it, and 1,524 to 1,916 without.

@@ -117,8 +117,13 @@ func (c *Client) exceedsCeiling(now time.Time) bool {
 	return c.getDemandedCost() > ceiling && c.computeRateLimit(now) > ceiling
 }
 
-// computeCeiling returns the client's part of maxWindow: that of its throughput, or its share if that is more.
+// computeCeiling returns the client's claim, unless the claims in use exceed maxTotalClaim.
 func (c *Client) computeCeiling(now time.Time) float64 {
+	return c.computeClaim(now) * maxTotalClaim / max(c.window.totalClaim, maxTotalClaim)
+}
+
+// computeClaim returns the part of maxWindow for the client's throughput, or for its share if that is more. So all claims add up to at most twice maxWindow.
+func (c *Client) computeClaim(now time.Time) float64 {
 	rate := c.throughput.getRate(now)
 	return maxWindow * max(c.share, rate/max(c.window.totalRate, rate, initialRate))
 }

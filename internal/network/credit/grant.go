@@ -17,7 +17,7 @@
 // A client that is slow, or that never releases a submission, lowers only its own throughput.
 //
 // A throughput that has not been measured yet must be assumed. So while a client meets no queue it is in slow
-// start, and is granted the credits for twice its throughput or for its part of initialRate. No window is below minWindow or much above maxWindow.
+// start, and is granted the credits for twice its throughput or for its part of initialRate. No window is below minWindow or much above maxTotalClaim.
 // That floor and the other allowances for a rough measurement end for a client that overloads the processors (see Client.overloadsProcessors).
 //
 // Each pong carries a Grant, and a client follows the third-lowest (see MergeGrants). The cost of

@@ -20,6 +20,8 @@ const (
 	// maxWindow is what a party's mempool, open submissions and signing jobs have room for. A party
 	// would refuse the work beyond it, and the repetitions would lengthen the recovery from a stall.
 	maxWindow = 125_000
+	// maxTotalClaim bounds the grants of clients whose parts of maxWindow overlap. One submitter's open submissions just have room for it.
+	maxTotalClaim = 150_000
 	// maxCommitTime is the promised latency. A longer commit time counts as queueing delay,
 	// which bounds the window if ordering itself is the bottleneck.
 	maxCommitTime = 2 * time.Second
@@ -65,6 +67,8 @@ type Window struct {
 	totalDemand float64
 	// totalRate is the sum of their throughputs.
 	totalRate float64
+	// totalClaim is the sum of the parts of their claims that they would use.
+	totalClaim float64
 	// overdraftLimit is the max-min fair part of MaxCallCost by which each client may overdraw its grant.
 	overdraftLimit float64
 	// roundTripLimit is the least round trip that a saturated client states, or else maxRoundTrip.
@@ -168,7 +172,19 @@ func (w *Window) divideCredits(now time.Time) {
 			group.clients[i].share = share / sharedCost
 		}
 	}
+	w.totalClaim = w.computeTotalClaim(now)
 	w.overdraftLimit = w.computeOverdraftLimit(now)
+}
+
+func (w *Window) computeTotalClaim(now time.Time) (total float64) {
+	for _, clients := range w.submitters {
+		for _, client := range clients {
+			if demandedCost := client.getDemandedCost(); demandedCost >= 1 {
+				total += min(client.computeClaim(now), client.computeRateLimit(now), demandFactor*demandedCost)
+			}
+		}
+	}
+	return total
 }
 
 func (w *Window) computeOverdraftLimit(now time.Time) float64 {

@@ -265,3 +265,27 @@ func TestGrantsInAStallFitThePartysMemory(t *testing.T) {
 		t.Errorf("the grants add up to %.0f, expected at most %.0f", total, limit)
 	}
 }
+
+func TestGrantsOfFastAndOfNewClientsFitThePartysMemory(t *testing.T) {
+	const clientCount, rate, maxTotal = 8, 50_000, 150_000
+	w, now := new(Window), startTime
+	var clients []*Client
+	for i := range clientCount {
+		client := w.AddClient(strconv.Itoa(i))
+		client.OpenTicket(now, 20, 0).MarkSubmitted(now, 0)
+		// Half of the clients have most of the throughput. Only the others demand shared credits.
+		client.throughput.rate = rate
+		if i < clientCount/2 {
+			client.throughput.rate, client.latencies.lastingCommitTime = 4*rate, time.Second
+		}
+		clients = append(clients, client)
+	}
+	for ; now.Before(startTime.Add(3 * time.Second)); now = now.Add(time.Second) {
+		for _, client := range clients {
+			client.ComputeGrant(now, Demand{Cost: rate})
+		}
+	}
+	if total := w.GetStatus(now).TotalLimit - clientCount*EnvelopeCost; total < maxWindow || total > maxTotal+1 {
+		t.Errorf("the grants add up to %.0f, expected %d to %d", total, maxWindow, maxTotal)
+	}
+}
