@@ -61,6 +61,20 @@ func TestOverloadThatEntersBeforeAnyWaitKeepsPromisedLatency(t *testing.T) {
 	})
 }
 
+// Each client may send an envelope and a call beyond its share, and further ones within the reserve of its class.
+func TestOverloadOfOneCoreByManyClientsKeepsPromisedLatency(t *testing.T) {
+	const rate, capacity, promisedP99 = 5000, 2500, 2 * time.Second
+	m := newQueueModel(64)
+	m.envelopeCost, m.baseLatency, m.intakeDuration = credit.EnvelopeCost, 800*time.Millisecond, 30*time.Millisecond
+	m.runWrites(10*time.Second, rate, capacity)
+	suite.ExpectFailure(t, suite.KnownBug{Name: "overload-of-one-core"}, func() error {
+		if p99 := m.takeResults().p99; p99 >= promisedP99 {
+			return fmt.Errorf("the accepted calls have a p99 of %v, expected under %v", p99, promisedP99)
+		}
+		return nil
+	})
+}
+
 // A second onset would let the calls of another overloadDuration queue.
 func TestOverloadIsDetectedAtOnceAfterABriefInterruption(t *testing.T) {
 	const capacity = 45_000

@@ -81,3 +81,14 @@ The measurement now keeps its value for 2 s without samples. The model's p99 fel
 In the last variant no envelope arrives while the window is full, so the party still has no measurement when slow start opens it. Distant clients lose a round trip.
 
 The [refusal of late calls](../deadline-refusal.md) changes nothing here. Four runs on real processes with AVX-512 and a busy machine had 1,524 to 1,974 ms with it, and 1,524 to 1,916 without.
+
+**Many clients.** With 64 clients the overload stays slow after its onset: 3.6 to 6.1 s in eight runs on a very busy machine, and 3.5 to 5.7 s in the model. A share is then about one envelope's cost.
+Each client may exceed it by an envelope and a call, and the reserve of its class ignores the envelopes, so about 3 s of work are in flight. `TestOverloadOfOneCoreByManyClientsKeepsPromisedLatency` shows it.
+
+| Variant | The model's p99, s | Other tests of the model that fail |
+|---|---|--:|
+| The reserve counts the envelopes. | 2.3 to 4.9 | 3 |
+| Only at saturated parties. | 2.7 to 5.7 | 1 |
+| Only in a grant of at most five envelopes, too. | 2.7 to 5.7 | 0 |
+
+None reaches 2 s, and each answers up to 15% fewer payouts, so none was adopted. A bound needs grants of less than one envelope, so that the clients take turns.

@@ -14,3 +14,13 @@ Not tried: a lookup that reports its message before it signs the receipt, which 
 **Test.** `TestReplacementInTwoSlowRoundsKeepsPromisedLatency` is an expected failure in virtual time, with 1.1 s for each round.
 
 A second model later ran the whole load of 3,000 requests/s three times on 18 idle cores. The worst windows were 1,945, 1,910 and 2,307 ms, and those of the lookups 1,576, 1,511 and 1,546. No answer was wrong.
+
+**The scheduler's part of a round.** The scheduler's model ran a round trip of 80 ms, with another paused pair every 2 s. That needs more hedges than their budget, so a session is replaced only 250 ms after its party became unavailable.
+
+| Ordering stalls for, ms | The slowest signing after the outcome, ms | Without a budget, ms |
+|--:|--:|--:|
+| 0 | 352 | 100 |
+| 300 | 252 | 40 |
+| 600 | 40 | 40 |
+
+So the budget costs nothing in the slowest rounds, which wait for ordering. Two or three times the burst for unavailable parties changed no figure. Free hedges for silent parties had [lost before](../stalling-signer.md#hedges).
