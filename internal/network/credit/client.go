@@ -33,6 +33,8 @@ const (
 
 	// A client that follows its grant has up to overdraftFactor times its limit in flight, since each class of calls has a reserve.
 	overdraftFactor = 1.5
+	// toleratedOverdraft exceeds the cost of the small envelopes that a quiet client has ended while this party lagged. Its limit may not.
+	toleratedOverdraft = 16 * EnvelopeCost
 )
 
 // Client is the account of one connection of a submitter.
@@ -128,11 +130,11 @@ func (c *Client) computeClaim(now time.Time) float64 {
 	return maxWindow * max(c.share, rate/max(c.window.totalRate, rate, initialRate))
 }
 
-// IsOverdrawn reports whether the client has more in flight than its Grant.Limit allows.
+// IsOverdrawn reports whether the client has over toleratedOverdraft more in flight than its Grant.Limit allows.
 func (c *Client) IsOverdrawn(now time.Time) bool {
 	c.window.mutex.Lock()
 	defer c.window.mutex.Unlock()
-	return c.computeOverdraft(now, c.openedCost-c.closedCost) > 0
+	return c.computeOverdraft(now, c.openedCost-c.closedCost) > toleratedOverdraft
 }
 
 // computeOverdraft returns the part of openCost that a client would not have sent if it followed its grant.
