@@ -1,6 +1,6 @@
-# Two faulty parties keep two restarted ones from voting for up to 4.3 s
+# Two faulty parties kept two restarted ones from voting for up to 4.3 s
 
-Status: open. Rank 2.
+Status: fixed. Rank 2.
 
 **Found by** a model that ran 600 schedules of `TestLivenessBesideSlowDisks`, and a second one that traced seed 74. It has been shown only in simulation.
 
@@ -24,7 +24,19 @@ A directed case restarts two parties at a round trip of 30 ms, beside two that s
 
 The restart has no downtime, so the return bound is 1 s. Commit ffb0081c, before the relayed proposals, gives the same figures within 10 ms. So this is no regression.
 
-**Not fixed.** No fix was built. The abstention protects a party that may have lost votes, so a shorter one needs a safety argument and a long search, for which no time was left.
-One candidate is to count a reachable peer that does not vote yet in both estimates. It would have to send keepalives, and might lower the timeouts that slow disks need.
+**Fix.** Neither estimate rests on the two liars any more.
 
-**Test.** `TestRestartsBesideFalseClaimsKeepPromisedLatency` is the directed case, and `TestMarginRaisedDuringRestartsKeepsPromisedLatency` is seed 74. Both are expected to fail.
+1. A connected peer that does not vote counts with a sync delay of 0. A higher statement counts only [as far as the quorum has been late](unsupported-claim-raises-timeout.md) for an own vote, and a restarted party has cast none.
+   The abstention's length is no part of the recovery's proof: faulty parties could always state 0.
+2. A party keeps a second margin, for which absent and non-voting peers count as having responded. When a peer starts to vote, the margin falls to that one.
+   This also covers parties that were down: after 5 s the margin had been 1.8 s.
+
+The directed case now takes 0.40 s with and without the claim, and 0.46 s after a downtime of 5 s. The margin afterwards is at most 100 ms.
+
+**What failed.** Counting disconnected peers with 0 too replaced an honest leader with a slow disk while two parties were down (`TestSlowQuorumKeepsItsLeader`).
+Counting only the peers that say they do not vote left a margin of 1.7 s after a downtime, since a machine that stops says nothing.
+
+**Cost.** A faulty party that keeps starting to vote holds the margin at the lower estimate, as its keepalives partly could before. The doubling after three failed terms is in both estimates.
+
+**Test.** `TestRestartsBesideFalseClaimsKeepPromisedLatency` now requires the return bound, `TestMarginRaisedDuringRestartsKeepsPromisedLatency` is seed 74, and
+`TestMarginRaisedWithoutTwoHonestPartiesEndsAtTheirReturn` has the downtime. 1,000 schedules each of `TestLiveness` and `TestLivenessBesideSlowDisks` passed, with at most 1.4 and 1.7 s.

@@ -234,6 +234,43 @@ func TestFalseClaimsOfSlowDisksGainFaultyLeadersLittle(t *testing.T) {
 	}
 }
 
+// attackAsSecondLeader lets the first leader make the quorum late by omitting two voters, and
+// then stop. Only its successor carries out attack, and sets hasAttacked.
+func attackAsSecondLeader(attack leaderAttack, hasAttacked *bool) leaderAttack {
+	return leaderAttack{inject: func(s *simulation, faulty []*simHost) proposalRewriter {
+		rewriteFirst, rewriteSecond, stopAt := omitVictims(2)(s, faulty), attack.inject(s, faulty), s.now+500*time.Millisecond
+		faulty[0].censors = false
+		// A silent successor would be skipped.
+		sendKeepalives(faulty[0])
+		sendKeepalives(faulty[1])
+		return func(to *simHost, proposal *Proposal) *Proposal {
+			switch {
+			case GetLeader(proposal.Block.View) == faulty[1].id:
+				*hasAttacked = true
+				return rewriteSecond(to, proposal)
+			case s.now < stopAt:
+				return rewriteFirst(to, proposal)
+			}
+			return nil
+		}
+	}}
+}
+
+func TestFalseClaimsOfSlowDisksGainSecondLeaderLittle(t *testing.T) {
+	t.Parallel()
+	const limit = 320 * time.Millisecond
+	for _, attack := range append(slices.Clip(leaderAttacks[:suite.SelectCount(4, uint64(len(leaderAttacks)))]), leaderAttack{"presends 256 blocks", true, presendFullChain}) {
+		t.Run(attack.name, func(t *testing.T) {
+			t.Parallel()
+			var hasAttacked bool
+			p99, _ := measureAttack(t, attackAsSecondLeader(attack, &hasAttacked), attackSetting{seed: 1, claimsSlowDisk: true})
+			if p99 > limit || !hasAttacked {
+				t.Errorf("p99 is %s and hasAttacked is %t, expected at most %s and true", p99, hasAttacked, limit)
+			}
+		})
+	}
+}
+
 func TestFalseClaimsOfSlowDisksRaiseTimeoutWithinBound(t *testing.T) {
 	t.Parallel()
 	s := startAttributableCluster(t, 30*time.Millisecond, 1)

@@ -49,7 +49,8 @@
 // The margin is at least timeoutMargin and one round trip. It rises with the quorum's response
 // time, which is how long it takes until four voting peers have each sent a message, and decays
 // with marginHalfLife. No timeout expires while the measurement in progress already asks for a
-// higher margin, so the onset of a slow quorum ends no term.
+// higher margin, so the onset of a slow quorum ends no term. Two faulty parties can set the response
+// time while an honest one does not vote, so that part of the margin ends when a peer starts to vote.
 //
 // Some delays do not show in the response time, for example if two faulty parties send keepalives
 // but no votes, and an honest one is slow. So the margin also doubles from a party's third timeout
@@ -69,8 +70,9 @@
 // From block version 6 on, a party that grants that time relays the proposals, so that no leader can
 // use it. The timeouts then also follow the highest statement of a single party, because a quorum
 // needs one slow disk if two faulty parties state fast ones and do not vote. Such a claim may be
-// false, so maxClaimedSyncDelay bounds it, and it does not extend the notarization's timeout for a
-// chain that grows without the envelope. relay.go and timeout.go have the rules.
+// false, so it counts only as far as an own vote has recently waited for its certificate.
+// maxClaimedSyncDelay bounds it too, and it does not extend the notarization's timeout for a chain
+// that grows without the envelope. relay.go and timeout.go have the rules.
 //
 // # Faulty submitters
 //

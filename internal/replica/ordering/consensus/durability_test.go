@@ -155,24 +155,11 @@ func TestThreeSlowDisksEndNoTerm(t *testing.T) {
 	}
 }
 
-// timeoutGetter returns the highest timeout of a finalization among hosts.
-type timeoutGetter func(hosts []*simHost) time.Duration
-
-func getHighestVerifiedTimeout(hosts []*simHost) (timeout time.Duration) {
-	for _, h := range hosts {
-		timeout = max(timeout, h.core.getVerifiedTimeout(stepFinalization))
-	}
-	return timeout
-}
-
-// runWithBothTimeoutRules runs check with blocks of version 4 and of the newest version. There a claim raises the
-// timeout of a chain that is accepted or stalled by design, so check gets only the timeout that excludes claims.
-func runWithBothTimeoutRules(t *testing.T, check func(*testing.T, *simulation, timeoutGetter)) {
+// runWithBothTimeoutRules runs check with blocks of version 4 and of the newest version.
+func runWithBothTimeoutRules(t *testing.T, check func(*testing.T, *simulation)) {
 	t.Helper()
-	t.Run("version 4", func(t *testing.T) { check(t, startCluster(t, 30*time.Millisecond), getHighestLeaderTimeout) })
-	t.Run("newest version", func(t *testing.T) {
-		check(t, startAttributableCluster(t, 30*time.Millisecond, 1), getHighestVerifiedTimeout)
-	})
+	t.Run("version 4", func(t *testing.T) { check(t, startCluster(t, 30*time.Millisecond)) })
+	t.Run("newest version", func(t *testing.T) { check(t, startAttributableCluster(t, 30*time.Millisecond, 1)) })
 }
 
 func TestTwoFaultyPartiesCannotRaiseSyncDelay(t *testing.T) {
@@ -180,7 +167,7 @@ func TestTwoFaultyPartiesCannotRaiseSyncDelay(t *testing.T) {
 	runWithBothTimeoutRules(t, checkFalseSyncDelays)
 }
 
-func checkFalseSyncDelays(t *testing.T, s *simulation, getTimeout timeoutGetter) {
+func checkFalseSyncDelays(t *testing.T, s *simulation) {
 	honest := s.hosts[protocol.MaxFaulty:]
 	s.intercept = func(from, to *simHost, data []byte) bool {
 		if data[1] != typeProbe || slices.Contains(honest, from) {
@@ -194,7 +181,7 @@ func checkFalseSyncDelays(t *testing.T, s *simulation, getTimeout timeoutGetter)
 	for range 200 {
 		s.submitEnvelope(0)
 		s.runFor(10 * time.Millisecond)
-		if timeout := getTimeout(honest); timeout > 100*time.Millisecond {
+		if timeout := getHighestLeaderTimeout(honest); timeout > 100*time.Millisecond {
 			t.Fatalf("the leader timeout is %s, expected three delays of 15 ms and a margin of %s", timeout, timeoutMargin)
 		}
 	}
@@ -270,7 +257,7 @@ func TestTwoFaultyPartiesCannotRaiseSyncDelayAboveAnHonestSilence(t *testing.T) 
 	runWithBothTimeoutRules(t, checkFalseSyncDelaysBesideSilence)
 }
 
-func checkFalseSyncDelaysBesideSilence(t *testing.T, s *simulation, getTimeout timeoutGetter) {
+func checkFalseSyncDelaysBesideSilence(t *testing.T, s *simulation) {
 	const pauseDuration = 45 * time.Millisecond
 	leader, term := getLeaders(s)[0], s.checker.counts.terms
 	faulty, paused := []*simHost{getLaterHost(leader, 3), getLaterHost(leader, 4)}, getLaterHost(leader, 5)
@@ -285,7 +272,7 @@ func checkFalseSyncDelaysBesideSilence(t *testing.T, s *simulation, getTimeout t
 	var highestTimeout time.Duration
 	for delay := time.Duration(0); delay < 4*time.Second; delay += 5 * time.Millisecond {
 		s.scheduleAction(delay, func() {
-			highestTimeout = max(highestTimeout, getTimeout([]*simHost{leader}))
+			highestTimeout = max(highestTimeout, leader.core.GetStatus().LeaderTimeout)
 			for _, h := range faulty {
 				h.runAction(func() { h.core.sendProbe(h.core.others) })
 			}

@@ -305,7 +305,8 @@ func TestTimeoutsBackOffUntilSlowBlocksFit(t *testing.T) {
 // blocks are finalized.
 func raiseMargins(s *simulation) {
 	for _, h := range s.hosts {
-		h.core.estimator.margin, h.core.estimator.failedTermCount = maxProgressMargin, protocol.PartyCount
+		e := &h.core.estimator
+		e.margin, e.verifiedMargin, e.failedTermCount = maxProgressMargin, maxProgressMargin, protocol.PartyCount
 	}
 }
 

@@ -28,14 +28,16 @@ const (
 // the response time: how long it takes until four voting peers have each sent a message, while
 // a finalization is due. A party has four honest peers, which send keepalives whatever the
 // leader and their disks do, so two faulty parties cannot make that time longer than those take.
-// That fails while one of the four does not vote: journal/bugs/false-claims-beside-restarted-parties.md.
+// They can while one of the four does not vote, so that part of the margin ends when a peer starts to vote.
 type marginEstimator struct {
-	// margin has decayed until decayedAt.
-	margin    time.Duration
-	decayedAt instant
+	// margin and verifiedMargin have decayed until decayedAt. For verifiedMargin, a peer that is absent or does not vote counts as having responded.
+	margin, verifiedMargin time.Duration
+	decayedAt              instant
 	// measuringSince is the start of the current measurement, or never.
 	measuringSince instant
 	responders     protocol.PartySet
+	// isVerified is true once the current measurement has ended for verifiedMargin.
+	isVerified bool
 	// underestimatedAt is the end of the last measurement that asked for more than twice the margin.
 	underestimatedAt instant
 	// failedTermCount is the number of terms that countTermChange has counted since its last reset.
@@ -51,8 +53,8 @@ func (c *Core) getLeastMargin() time.Duration { return max(timeoutMargin, c.timi
 // updateMargin decays the margin, and limits the measurement to the time in which keepalives arrive.
 func (c *Core) updateMargin() {
 	e := &c.estimator
-	halfLifeCount := float64(c.now-e.decayedAt) / float64(marginHalfLife)
-	e.margin, e.decayedAt = time.Duration(float64(e.margin)*math.Exp2(-halfLifeCount)), c.now
+	decay := math.Exp2(-float64(c.now-e.decayedAt) / float64(marginHalfLife))
+	e.margin, e.verifiedMargin, e.decayedAt = time.Duration(float64(e.margin)*decay), time.Duration(float64(e.verifiedMargin)*decay), c.now
 	keepaliveAt := c.timing.dueAt + c.timing.getDelay()
 	if _, isEnvelopeDue := c.payloads.GetWaitingSince(nil); !isEnvelopeDue {
 		// A peer may have learned of the last finalization, or of the term, one delay later.
@@ -61,7 +63,7 @@ func (c *Core) updateMargin() {
 	if !c.hasVotingQuorum() || !c.hasReached(keepaliveAt) {
 		e.measuringSince = never
 	} else if e.measuringSince == never {
-		e.measuringSince, e.responders = c.now, 0
+		e.measuringSince, e.responders, e.isVerified = c.now, 0, false
 	}
 }
 
@@ -74,24 +76,50 @@ func (c *Core) getMeasuredMargin() time.Duration {
 // recordResponse is called for each message from a peer.
 func (c *Core) recordResponse(from protocol.PartyID) {
 	e := &c.estimator
-	if e.measuringSince == never || !c.peers[from].probe.Voting {
+	if e.measuringSince == never {
 		return
 	}
-	e.responders = e.responders.With(from)
+	if c.peers[from].probe.Voting {
+		e.responders = e.responders.With(from)
+	}
+	measured := c.getMeasuredMargin()
+	if !e.isVerified && c.countAwaitedVoters() <= protocol.MaxFaulty {
+		e.verifiedMargin, e.isVerified = c.computeRaisedMargin(e.verifiedMargin, measured), true
+	}
 	if e.responders.Count() < protocol.Quorum-1 {
 		return
 	}
-	measured := c.getMeasuredMargin()
-	c.raiseMargin(measured)
+	e.margin = c.computeRaisedMargin(e.margin, measured)
 	if measured > e.margin {
 		e.underestimatedAt = c.now
 	}
-	e.measuringSince, e.responders = c.now, 0
+	e.measuringSince, e.responders, e.isVerified = c.now, 0, false
 }
 
-// raiseMargin at most doubles the margin, so that a single outage gives a faulty leader little time.
+// countAwaitedVoters counts the voting peers that are not absent, and have not responded in the current measurement.
+func (c *Core) countAwaitedVoters() (count int) {
+	for id := protocol.PartyID(1); id <= protocol.PartyCount; id++ {
+		if !c.estimator.responders.Contains(id) && c.isVoting(id) && c.getSilenceDuration(id) < minAbsence {
+			count++
+		}
+	}
+	return count
+}
+
+// recordNewVoter is called when a peer starts to vote. Two faulty parties may have set the response time without it.
+func (c *Core) recordNewVoter() {
+	e := &c.estimator
+	e.margin, e.measuringSince = min(e.margin, e.verifiedMargin), never
+}
+
+// computeRaisedMargin at most doubles current, so that a single outage gives a faulty leader little time.
+func (c *Core) computeRaisedMargin(current, margin time.Duration) time.Duration {
+	return max(current, min(margin, 2*max(current, c.getLeastMargin())))
+}
+
 func (c *Core) raiseMargin(margin time.Duration) {
-	c.estimator.margin = max(c.estimator.margin, min(margin, 2*c.getMargin()))
+	e := &c.estimator
+	e.margin, e.verifiedMargin = c.computeRaisedMargin(e.margin, margin), c.computeRaisedMargin(e.verifiedMargin, margin)
 }
 
 // countTermChange is called just before this party leaves its term. It doubles the margin for

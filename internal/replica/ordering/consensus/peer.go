@@ -150,6 +150,9 @@ func (c *Core) handleProbe(from protocol.PartyID, probe *Probe) {
 	p := &c.peers[from]
 	c.retransmitMissing(from, probe)
 	c.changed = c.changed || probe.Voting != p.probe.Voting || probe.TargetTerm != 0 || p.probe.TargetTerm != 0
+	if probe.Voting && !p.probe.Voting {
+		c.recordNewVoter()
+	}
 	p.probe = *probe
 	c.confirmRejoin()
 

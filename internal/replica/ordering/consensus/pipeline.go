@@ -99,7 +99,7 @@ func (c *Core) proposeBlock(view uint64, parentDigest protocol.Digest) {
 	// The blocks of a backlog follow each other at once. A late block shortens the next
 	// interval, so that envelopes which arrive at the block rate, with jitter, do not wait.
 	if len(block.Envelopes) == 0 || !c.payloads.HasWork(append(ancestors, block)) {
-		interval := max(c.getBlockInterval(), c.computeBlockInterval(c.getActiveClaim()))
+		interval := max(c.getBlockInterval(), c.computeBlockInterval(min(c.getActiveClaim(), c.timing.getSupportedClaim())))
 		c.term.nextBlockAt = max(c.term.nextBlockAt+interval, c.now+interval/2)
 	}
 	subject := Subject{Kind: Notarize, View: view, Digest: c.chain.addBlock(block, block.ComputeDigest()).digest}

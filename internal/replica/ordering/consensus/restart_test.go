@@ -1,13 +1,11 @@
 package consensus
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/test/suite"
 )
 
 // returnBound is the time in which a party that was away for a moment must count again.
@@ -227,43 +225,69 @@ func TestPartyIsNotCaughtUpAfterLongPauseUntilItHasStoredCurrentBlock(t *testing
 	}
 }
 
-var falseClaimsBesideRestarts = suite.KnownBug{Name: "false-claims-beside-restarted-parties"}
-
-// measureRestartBesideFalseClaims restarts two honest parties, and returns the latency of an envelope that is
-// submitted at that moment. Two others send only probes, which state that they vote with syncDelay.
-func measureRestartBesideFalseClaims(t *testing.T, syncDelay time.Duration) time.Duration {
-	s := startCluster(t, 30*time.Millisecond)
+// startFalseClaims lets parties 1 and 2 send only probes, which state that they vote with
+// syncDelay. Unless it is 0, the probes arrive at multiples of probePeriod.
+func startFalseClaims(s *simulation, syncDelay, probePeriod time.Duration) {
 	faulty := protocol.NewPartySet(1, 2)
 	s.intercept = func(from, to *simHost, data []byte) bool {
 		if faulty.Contains(from.id) && data[1] == typeProbe {
-			probe := mustParse(data).(*Probe)
+			probe, delay := mustParse(data).(*Probe), time.Duration(0)
 			probe.Voting, probe.TargetTerm, probe.EchoesUS[from.id-1] = true, 0, uint64(syncDelay.Microseconds())
-			s.deliverLate(from, to, probe.Marshal(), 0)
+			if probePeriod > 0 {
+				probe.EchoesUS[to.id-1], delay = 0, probePeriod-s.now%probePeriod
+			}
+			s.deliverLate(from, to, probe.Marshal(), delay)
 		}
 		return !faulty.Contains(from.id)
 	}
-	restartHosts(s.hosts[5], s.hosts[6])
-	envelope := s.envelopes[s.submitPayouts(0)]
-	if !s.runUntil(recoveryBound, func() bool { return envelope.signedAt != 0 }) {
-		t.Fatalf("the envelope is not signed within %s beside a claim of %s", recoveryBound, syncDelay)
+}
+
+// requireReturnBound stops two honest parties for downtime, and times an envelope that is submitted at their start.
+func requireReturnBound(t *testing.T, s *simulation, downtime time.Duration) {
+	t.Helper()
+	restarted := s.hosts[protocol.Quorum:]
+	for _, h := range restarted {
+		h.simulateCrash()
 	}
-	return envelope.signedAt - envelope.submittedAt
+	if downtime > 0 {
+		s.submitEnvelope(0)
+		s.runFor(downtime)
+	}
+	restartHosts(restarted...)
+	envelope, bound := s.envelopes[s.submitPayouts(0)], returnBound+downtime/6
+	s.runUntil(recoveryBound, func() bool { return envelope.signedAt != 0 })
+	if latency := envelope.signedAt - envelope.submittedAt; envelope.signedAt == 0 || latency >= bound {
+		t.Errorf("the envelope of %s was signed at %s after a downtime of %s, expected within %s", envelope.submittedAt, envelope.signedAt, downtime, bound)
+	}
+	t.Logf("the envelope took %s after a downtime of %s", envelope.signedAt-envelope.submittedAt, downtime)
 }
 
 func TestRestartsBesideFalseClaimsKeepPromisedLatency(t *testing.T) {
 	t.Parallel()
-	if latency := measureRestartBesideFalseClaims(t, 0); latency >= promisedLatency {
-		t.Errorf("the envelope took %s without a false claim, expected under %s", latency, promisedLatency)
+	for _, syncDelay := range []time.Duration{0, 2 * time.Second} {
+		runWithBothTimeoutRules(t, func(t *testing.T, s *simulation) {
+			startFalseClaims(s, syncDelay, 0)
+			requireReturnBound(t, s, 0)
+		})
 	}
-	suite.ExpectFailure(t, falseClaimsBesideRestarts, func() error {
-		if latency := measureRestartBesideFalseClaims(t, 2*time.Second); latency >= promisedLatency {
-			return fmt.Errorf("the envelope took %s, the promise is under %s", latency, promisedLatency)
+}
+
+// The faulty parties' rare probes set the response time while the two honest ones are down.
+func TestMarginRaisedWithoutTwoHonestPartiesEndsAtTheirReturn(t *testing.T) {
+	t.Parallel()
+	for _, downtime := range []time.Duration{0, 5 * time.Second} {
+		s := startAttributableCluster(t, 30*time.Millisecond, 1)
+		startFalseClaims(s, 2*time.Second, 400*time.Millisecond)
+		requireReturnBound(t, s, downtime)
+		if margin := getHighestMargin(s.hosts[protocol.MaxFaulty:]); margin > 2*timeoutMargin {
+			t.Errorf("the margin is %s after a downtime of %s, expected at most %s", margin, downtime, 2*timeoutMargin)
 		}
-		return nil
-	})
+	}
 }
 
 func TestMarginRaisedDuringRestartsKeepsPromisedLatency(t *testing.T) {
 	t.Parallel()
-	suite.ExpectFailure(t, falseClaimsBesideRestarts, func() error { return findLatencyViolation(t, runSlowDiskSchedule, 74, promisedLatency) })
+	if _, err := runSlowDiskSchedule(74); err != nil {
+		t.Error(err)
+	}
 }

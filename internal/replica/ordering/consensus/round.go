@@ -38,6 +38,8 @@ type tally struct {
 	received, verified, invalid protocol.PartySet
 	// ownSequence is the Sequence of the Output that writes this party's vote.
 	ownSequence uint64
+	// ownVoteAt is when this party's vote was counted.
+	ownVoteAt instant
 }
 
 // listSigners returns the parties whose vote is for digest and not known to be invalid.
@@ -132,7 +134,7 @@ func (c *Core) countVote(vote *Vote) {
 	}
 	t.votes[vote.Signer], t.received = vote, t.received.With(vote.Signer)
 	if vote.Signer == c.self {
-		t.verified, t.ownSequence = t.verified.With(c.self), c.voteLog.sequence+1
+		t.verified, t.ownSequence, t.ownVoteAt = t.verified.With(c.self), c.voteLog.sequence+1, c.now
 	}
 	signers := t.listSigners(vote.Digest)
 	// The count grows by one vote at a time, so it is five when the certificate is new.

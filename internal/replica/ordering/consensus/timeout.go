@@ -36,9 +36,11 @@ type timing struct {
 	peerSyncDelay, ownSyncDelay time.Duration
 	// hiddenSyncDelay is the part of ownSyncDelay that no two peers share. It is in no peer's peerSyncDelay.
 	hiddenSyncDelay time.Duration
-	// claimedSyncDelay is the highest delay that one party states, up to maxClaimedSyncDelay. It may be false, and
-	// is zero unless proposals are attributable.
+	// claimedSyncDelay is the highest delay that one party states, up to maxClaimedSyncDelay. It may be false, so
+	// the timeouts use getSupportedClaim. It is zero unless proposals are attributable.
 	claimedSyncDelay time.Duration
+	// quorumPeak is the longest recent result of getQuorumWait.
+	quorumPeak recentPeak
 	// dueAt is the time since which this party expects a finalization. It may be
 	// in the future.
 	dueAt instant
@@ -56,6 +58,9 @@ func (t *timing) getDelay() time.Duration { return t.roundTrip / 2 }
 
 // getSyncDelay includes the own disk: three parties with slow disks each have four fast peers, but wait for their spools.
 func (t *timing) getSyncDelay() time.Duration { return max(t.peerSyncDelay, t.ownSyncDelay) }
+
+// getSupportedClaim returns the part of claimedSyncDelay by which this party has seen the quorum to be late.
+func (t *timing) getSupportedClaim() time.Duration { return min(t.claimedSyncDelay, t.quorumPeak.wait) }
 
 // getVoteDelay returns the one-way delay of a message that waits for the vote log.
 func (t *timing) getVoteDelay() time.Duration { return t.getDelay() + t.getSyncDelay() }
@@ -101,7 +106,7 @@ func (c *Core) getStepTimeout(step time.Duration) time.Duration {
 	t := &c.timing
 	// A claim may be false. So it does not add to a raised margin, and gains at most 2.25 fsyncs of 200 ms
 	// for the notarization and 3.75 for the finalization.
-	claimedTime := min(c.computeDiskTime(step, t.claimedSyncDelay), (2*step-1)*maxClaimedSyncDelay/2)
+	claimedTime := min(c.computeDiskTime(step, t.getSupportedClaim()), (2*step-1)*maxClaimedSyncDelay/2)
 	return max(c.getVerifiedTimeout(step), step*t.getDelay()+claimedTime+c.getLeastMargin())
 }
 
