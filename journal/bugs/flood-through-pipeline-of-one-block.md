@@ -1,6 +1,6 @@
-# A simulated pipeline of one block misses its bound under a flood
+# A simulated pipeline of one block missed its bound under a flood
 
-Status: open. Rank 2.
+Status: fixed. Rank 2.
 
 **Found by** a model that ran 600 schedules of `TestLivenessBesideClientsThatIgnoreTheirGrants`, and a second one that traced the three failures.
 
@@ -21,6 +21,9 @@ Another depth or commit changes the later random draws, including the faulty par
 At ffb0081c, seeds 240, 246 and 567 also left an envelope unsigned for 30 s, with depths of 8, 5 and 1. Those were no halts either: all seven full mempools refused the envelope,
 and the simulated client neither follows grants nor sends an envelope again. Why that submitter had no room was not traced. Those seeds pass today.
 
-**Not fixed.** The bound does not fit this depth, which is a limit of the simulation. The test's bound and its draws were left as they are. A fix could pass the simulated depth to the mempool.
+**Fix.** The mempool takes the pipeline's depth from its configuration, and splits a backlog into three quarters as many blocks. The simulation passes the depth that it drew; its bound and its draws are unchanged.
+The three seeds now take 0.97, 0.84 and 1.09 s. All 600 schedules pass, with at most 1.64 s.
 
-**Test.** `TestFloodThroughPipelineOfOneBlockKeepsLatencyBound` expects these seeds to fail, and requires the promised 2 s of them at depth 16.
+**Cost.** None. A replica's depth is 16, so it behaves as before.
+
+**Test.** `TestFloodThroughPipelineOfOneBlockKeepsLatencyBound` has these seeds, and also requires the promised 2 s of them at depth 16.

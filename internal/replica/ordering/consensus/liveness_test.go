@@ -134,13 +134,3 @@ func runLivenessSchedule(seed uint64) (simCounts, error) {
 func TestLiveness(t *testing.T) {
 	runSchedules(t, cmp.Or(*livenessScheduleCount, suite.SelectCount(20, 100)), runLivenessSchedule)
 }
-
-// findLatencyViolation returns the error of a schedule that signs an envelope later than bound. Any other violation fails the test.
-func findLatencyViolation(t *testing.T, runSeed func(seed uint64) (simCounts, error), seed uint64, bound time.Duration) error {
-	t.Helper()
-	_, err := runSeed(seed)
-	if err != nil && !strings.Contains(err.Error(), fmt.Sprintf("is not signed within %s", bound)) {
-		t.Fatal(err)
-	}
-	return err
-}

@@ -93,7 +93,9 @@ func (h *simHost) startMempool() {
 	h.completeHeight = 0
 	h.markComplete(h.disk.blocks)
 	wasApplied := func(digest protocol.Digest) bool { return applied[digest] }
-	h.pool = mempool.New(mempool.Config{Self: h.id, LastBlock: lastBlock, WasApplied: wasApplied, GetActivatedVersion: h.getActivatedVersion}, h.getClock())
+	h.pool = mempool.New(mempool.Config{
+		Self: h.id, LastBlock: lastBlock, WasApplied: wasApplied, GetActivatedVersion: h.getActivatedVersion, PipelineDepth: int(h.sim.limits.pipelineDepth),
+	}, h.getClock())
 	h.resolver.tasks, h.resolver.linkFreeAt, h.resolver.archiveFreeAt = make(map[int]*simTask), 0, 0
 	for _, envelope := range h.disk.spool {
 		if resolution := h.inspectEnvelope(envelope.Digest); h.pool.Restore(envelope, resolution) {

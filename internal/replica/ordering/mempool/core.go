@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -26,6 +27,8 @@ type Config struct {
 	// GetActivatedVersion returns the block version that an envelope activates, or 0.
 	// Its result must depend on nothing but the envelope and the epoch.
 	GetActivatedVersion func(*protocol.Envelope) uint8
+	// PipelineDepth is that of consensus. If it is 0, it is protocol.PipelineDepth.
+	PipelineDepth int
 }
 
 // Acknowledgement states that its sender has accepted and resolved an envelope, and holds it durably.
@@ -143,6 +146,8 @@ func (e *entry) hasHonestHolder() bool {
 type Core struct {
 	self       protocol.PartyID
 	wasApplied func(protocol.Digest) bool
+	// backlogBlockCount is the number of blocks into which a backlog is split, so that they fit in the pipeline together.
+	backlogBlockCount int
 
 	start    time.Time
 	clockMS  uint64
@@ -203,7 +208,8 @@ type Core struct {
 func New(config Config, now time.Time) *Core {
 	c := &Core{
 		self: config.Self, wasApplied: config.WasApplied, start: now,
-		acknowledgedAt: -never, suspectedAt: -never, backlogUntil: -never, inquiryRetryAt: never,
+		backlogBlockCount: max(cmp.Or(config.PipelineDepth, protocol.PipelineDepth)*3/4, 1),
+		acknowledgedAt:    -never, suspectedAt: -never, backlogUntil: -never, inquiryRetryAt: never,
 		lateCopy: lateCopy{arrivedAt: -never}, finalizedCopy: lateCopy{arrivedAt: -never},
 		workScan: newScanBudget(), quorumScan: newScanBudget(), finalizedScan: newScanBudget(),
 		proposedScan: newScanBudget(), provenScan: newScanBudget(), pruningScan: newScanBudget(), inquiryScan: newScanBudget(),

@@ -17,10 +17,8 @@ const (
 	// overdueGracePeriods is the age from which an envelope without five
 	// acknowledgements makes all those of its submitter wait for theirs.
 	overdueGracePeriods = 4
-	// A backlog is split into backlogBlockCount blocks, which fit in the pipeline together,
-	// but into none below minBacklogBlockBytes. That size takes 42 ms at 100 Mbit/s even if
+	// A backlog is split into no block below minBacklogBlockBytes. That size takes 42 ms at 100 Mbit/s even if
 	// it does not compress, so a party that must fetch the backlog applies it piece by piece.
-	backlogBlockCount    = protocol.PipelineDepth * 3 / 4
 	minBacklogBlockBytes = 512 << 10
 )
 
@@ -114,7 +112,7 @@ func (c *Core) listProposable(ancestors []*protocol.Block, timestampMS uint64) (
 	}
 	byteLimit = maxBlockBytes
 	if hasBacklog {
-		byteLimit = min(max(readyBytes/backlogBlockCount, minBacklogBlockBytes, proposable[0].getWeight()), maxBlockBytes)
+		byteLimit = min(max(readyBytes/c.backlogBlockCount, minBacklogBlockBytes, proposable[0].getWeight()), maxBlockBytes)
 	}
 	// An envelope is ready for about twice as long as it is unacknowledged, so
 	// this budget follows any rate that five parties have been shown to receive.
