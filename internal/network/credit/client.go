@@ -186,7 +186,7 @@ func (c *Client) computeSlowStartLimit(now time.Time) float64 {
 	return rate * (c.window.longestGap + commitWait + 2*c.getRoundTrip()).Seconds()
 }
 
-// getRoundTrip returns the stated round trip, but at most that of any saturated client. The party cannot verify
+// getRoundTrip returns the stated round trip, but at most Window.roundTripLimit. The party cannot verify
 // the value, and a client that overstated it would keep that much more work in the queue, at the expense of the others.
 func (c *Client) getRoundTrip() time.Duration {
 	return min(c.demand.RoundTrip, c.window.roundTripLimit)

@@ -71,7 +71,7 @@ type Window struct {
 	totalClaim float64
 	// overdraftLimit is the max-min fair part of MaxCallCost by which each client may overdraw its grant.
 	overdraftLimit float64
-	// roundTripLimit is the least round trip that a saturated client states, or else maxRoundTrip.
+	// roundTripLimit is the least round trip that a client states whom this party saturates, or else maxRoundTrip.
 	roundTripLimit time.Duration
 	// undeclaredLoad is that of the clients that state no demand, and saturatedLoad that of the saturated ones among the others.
 	undeclaredLoad, saturatedLoad meanLoad
@@ -222,12 +222,21 @@ func (w *Window) countClients(now time.Time) {
 			}
 			if client.isCountedAsSaturated {
 				saturatedCount++
+			}
+			if client.isCountedAsSaturated && w.isQueuedAtParty(now, client) {
 				// A client that states no round trip has the value 0.
 				roundTripLimit = min(roundTripLimit, cmp.Or(client.demand.RoundTrip, maxRoundTrip))
 			}
 		}
 	}
 	w.busyCount, w.saturatedCount, w.totalDemand, w.roundTripLimit = busyCount, saturatedCount, totalDemand, roundTripLimit
+}
+
+// isQueuedAtParty reports whether a saturated client waits for something that the others share. Its own
+// link delays no commit and no signer, and a smaller grant of the others would not shorten that wait.
+func (w *Window) isQueuedAtParty(now time.Time, client *Client) bool {
+	commitQueueing := client.computeCommitQueueing(now, max(client.latencies.commitWait, client.getOpenCommitWait(now)))
+	return max(w.processors.getDelay(now), commitQueueing)+w.processors.signing.getMean(now) > saturationDelay || client.exceedsCeiling(now)
 }
 
 // divideFairly returns the max-min fair shares of total. What exceeds all demands is divided

@@ -289,3 +289,24 @@ func TestGrantsOfFastAndOfNewClientsFitThePartysMemory(t *testing.T) {
 		t.Errorf("the grants add up to %.0f, expected %d to %d", total, maxWindow, maxTotal)
 	}
 }
+
+func TestOnlyAQueueAtThePartyLimitsTheRoundTripOfADistantClient(t *testing.T) {
+	const ms, distantRoundTrip = time.Millisecond, 400 * time.Millisecond
+	for name, test := range map[string]struct {
+		times     stageTimes
+		isLimited bool
+	}{
+		"own link":    {stageTimes{commit: 100 * ms, signing: 10 * ms, link: 600 * ms, release: 600 * ms}, false},
+		"shared link": {stageTimes{commit: 900 * ms, signing: 10 * ms, link: 200 * ms, release: 200 * ms}, true},
+		"signers":     {stageTimes{commit: 100 * ms, signing: 600 * ms, release: 10 * ms}, true},
+	} {
+		w := new(Window)
+		near, distant := w.AddClient("near"), w.AddClient("distant")
+		now := runSubmissions(near, test.times)
+		isSaturated := near.ComputeGrant(now, Demand{Cost: 1000, RoundTrip: 2 * ms, LinkDelay: test.times.link}).IsSaturated
+		distant.ComputeGrant(now.Add(divisionInterval), Demand{Cost: 1000, RoundTrip: distantRoundTrip})
+		if roundTrip := distant.getRoundTrip(); !isSaturated || (roundTrip < distantRoundTrip) != test.isLimited {
+			t.Errorf("%s: the distant round trip counts as %v, and the near client's isSaturated is %t", name, roundTrip, isSaturated)
+		}
+	}
+}
