@@ -20,6 +20,8 @@ const (
 	maxBodySize = 64 << 20
 	// maxDiscardSize bounds what is read of a body after an error.
 	maxDiscardSize = 2 * maxBodySize
+	// The process's memory is measured after every ceilingCheckSize bytes of a body, so never for a single request.
+	ceilingCheckSize = 32 << 10
 )
 
 var errBodyTooLarge = client.Errorf(client.CodeTooLarge, "body has more than %d bytes", maxBodySize)
@@ -108,6 +110,9 @@ func (c *call) readWithinLimits(buffer []byte) (int, error) {
 	c.recordProgress(count)
 	if c.readBytes > maxBodySize {
 		return 0, errBodyTooLarge
+	}
+	if c.readBytes/ceilingCheckSize != (c.readBytes-int64(count))/ceilingCheckSize && c.budget.isAboveCeiling() {
+		return 0, errMemoryFull
 	}
 	if err := c.reserveUpload(c.readBytes); err != nil {
 		return 0, err

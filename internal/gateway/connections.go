@@ -25,9 +25,10 @@ const (
 	callStackSize = 8 << 10
 	// streamSlotSize remains in the HTTP/2 server's tables for each of a connection's most concurrent calls.
 	streamSlotSize = 256
-	// Each connection above includedConnections raises totalMemoryLimit by extraConnectionSize. With its garbage, that is the documented 50 KiB.
-	includedConnections = 20000
-	extraConnectionSize = 40 << 10
+	// Each connection above includedConnections raises totalMemoryLimit by extraConnectionSize. With its garbage, it takes extraConnectionFootprint.
+	includedConnections      = 20000
+	extraConnectionSize      = 40 << 10
+	extraConnectionFootprint = 50 << 10
 )
 
 var errConnectionsBusy = client.Errorf(client.CodeOverloaded, "calls in progress occupy %d%% of the gateway's connections; this call sent nothing", busyPercent)
@@ -40,6 +41,8 @@ type connectionTable struct {
 	budget *memoryBudget
 	// freeBytes is the memory that all connections leave. callLimit bounds the budget's reservations, given the busy ones.
 	freeBytes, callLimit atomic.Int64
+	// extraCount is the number of connections above includedConnections.
+	extraCount atomic.Int64
 
 	mutex       sync.Mutex // guards the fields below, and those of every connection
 	connections map[net.Conn]*connection
@@ -78,7 +81,9 @@ func (t *connectionTable) publishLimits() {
 	if t.budget == nil {
 		return
 	}
-	limit := t.budget.totalLimit + int64(max(len(t.connections)-includedConnections, 0))*extraConnectionSize
+	extraCount := int64(max(len(t.connections)-includedConnections, 0))
+	limit := t.budget.totalLimit + extraCount*extraConnectionSize
+	t.extraCount.Store(extraCount)
 	t.freeBytes.Store(limit - t.heldBytes)
 	t.callLimit.Store((limit*busyPercent/100 - t.busyBytes) / callWeight)
 }

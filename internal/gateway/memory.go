@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/platform/heap"
 )
 
 const (
@@ -52,6 +53,8 @@ var errMemoryFull = client.Errorf(client.CodeOverloaded, "calls in progress fill
 // Calls share totalLimit with the connections. They take it from the unused ones, which are closed.
 type memoryBudget struct {
 	totalLimit int64
+	// ceiling bounds the process's memory with its garbage, which no reservation counts. It may be nil.
+	ceiling *heap.Ceiling
 	// connections is set by shareBudget.
 	connections atomic.Pointer[connectionTable]
 
@@ -126,6 +129,14 @@ func (r *reservation) reserveBytes(byteCount int64) error {
 	r.reservedBytes += byteCount
 	callBytes = b.reservedBytes
 	return nil
+}
+
+func (b *memoryBudget) isAboveCeiling() bool {
+	var extraBytes int64
+	if connections := b.connections.Load(); connections != nil {
+		extraBytes = connections.extraCount.Load() * extraConnectionFootprint
+	}
+	return b.ceiling.IsExceeded(extraBytes)
 }
 
 func (b *memoryBudget) getReservedBytes() int64 {

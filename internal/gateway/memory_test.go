@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/platform/heap"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -152,6 +153,21 @@ func TestStalledUploadStaysWithinItsCharge(t *testing.T) {
 		handler.ServeHTTP(httptest.NewRecorder(), request)
 		if heldBytes > chargedBytes || chargedBytes == 0 {
 			t.Errorf("%s: the stalled call holds %d bytes, and is charged %d", name, heldBytes, chargedBytes)
+		}
+	}
+}
+
+func TestProcessAboveItsCeilingRefusesOnlyLargeBodies(t *testing.T) {
+	t.Setenv("GOGC", "")
+	t.Setenv("GOMEMLIMIT", "")
+	for ceilingSize, expectedStatus := range map[int64]int{1: http.StatusTooManyRequests, 1 << 40: http.StatusOK} {
+		s := startServer(t, echoSigner{})
+		s.handler.memory.ceiling = heap.NewCeiling(ceilingSize)
+		if response := s.postBody("/v1/sign-batch", formatLargeBatch(100)); response.status != expectedStatus {
+			t.Errorf("under a ceiling of %d bytes, a batch has status %d, expected %d", ceilingSize, response.status, expectedStatus)
+		}
+		if response := s.postBody("/v1/sign", formatRequest("a", "key-0", make([]byte, client.MaxMessageSize))); response.status != http.StatusOK {
+			t.Errorf("under a ceiling of %d bytes, the largest single request has status %d, expected 200", ceilingSize, response.status)
 		}
 	}
 }

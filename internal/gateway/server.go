@@ -32,6 +32,7 @@ import (
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/platform/admin"
 	"github.com/purlane/custody/internal/platform/descriptors"
+	"github.com/purlane/custody/internal/platform/heap"
 	"github.com/purlane/custody/internal/platform/httpauth"
 	"github.com/purlane/custody/internal/platform/process"
 	"github.com/purlane/custody/internal/protocol"
@@ -90,6 +91,7 @@ func Run(ctx context.Context, configuration *config.Gateway, logger *slog.Logger
 	}
 	defer signer.Close()
 	handler := NewHandler(signer, configuration.Token, registry)
+	handler.memory.ceiling = heap.NewCeiling(heap.GatewayMemoryCeiling)
 	handler.clusterID, handler.callers.logger = genesis.ClusterID(), logger
 	if handler.callers.approvers, err = newApproverTable(configuration.Approvers, registry, logger); err != nil {
 		return err

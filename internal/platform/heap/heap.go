@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,6 +16,8 @@ const ballastSize = 128 << 20
 const (
 	// GatewayMemoryLimit is the documented 2 GiB, less a margin for the executable and for the collector's delay.
 	GatewayMemoryLimit = 1900 << 20
+	// GatewayMemoryCeiling is that of a gateway's Ceiling. With the untouched ballast, it leaves 200 MiB for the allocations in progress.
+	GatewayMemoryCeiling = GatewayMemoryLimit + 48<<20
 	// minHeapGrowthPercent bounds the collector's CPU time at four times that of the default, GOGC=100.
 	minHeapGrowthPercent = 25
 	memoryLimitInterval  = 250 * time.Millisecond
@@ -89,14 +92,51 @@ func MaintainMemoryLimit(ctx context.Context, limit int64) {
 	}
 }
 
+const classes = "/memory/classes/"
+
+func readBytes(name string) int64 {
+	samples := []metrics.Sample{{Name: name + ":bytes"}}
+	metrics.Read(samples)
+	return int64(samples[0].Value.Uint64())
+}
+
 // measureRequiredMemory returns the runtime's memory outside the heap's objects, plus the live heap with its minimal growth.
 func measureRequiredMemory() int64 {
-	readBytes := func(name string) int64 {
-		samples := []metrics.Sample{{Name: name + ":bytes"}}
-		metrics.Read(samples)
-		return int64(samples[0].Value.Uint64())
-	}
-	const classes = "/memory/classes/"
 	otherBytes := readBytes(classes+"total") - readBytes(classes+"heap/objects") - readBytes(classes+"heap/free") - readBytes(classes+"heap/released")
 	return otherBytes + readBytes("/gc/heap/live")*(100+minHeapGrowthPercent)/100
+}
+
+// Ceiling tells a process when to refuse work that allocates much. The soft memory limit alone does not hold on saturated
+// cores, where the runtime stops slowing the allocations down. A nil Ceiling is never exceeded.
+type Ceiling struct {
+	byteCount    int64
+	isCollecting atomic.Bool
+}
+
+// NewCeiling returns nil if the operator has tuned the collector.
+func NewCeiling(byteCount int64) *Ceiling {
+	if hasCollectorSettings() {
+		return nil
+	}
+	return &Ceiling{byteCount: byteCount}
+}
+
+// IsExceeded reports whether the runtime holds more memory than the ceiling plus extraBytes, garbage included.
+// It then starts a collection, which the remaining work might not cause.
+func (c *Ceiling) IsExceeded(extraBytes int64) bool {
+	if c == nil {
+		return false
+	}
+	samples := []metrics.Sample{{Name: classes + "total:bytes"}, {Name: classes + "heap/released:bytes"}}
+	metrics.Read(samples)
+	if int64(samples[0].Value.Uint64()-samples[1].Value.Uint64()) <= c.byteCount+extraBytes {
+		return false
+	}
+	if c.isCollecting.CompareAndSwap(false, true) {
+		go func() {
+			defer c.isCollecting.Store(false)
+			debug.FreeOSMemory()
+		}()
+	}
+	return true
 }
