@@ -16,8 +16,8 @@ After an outage, a backlog of retries therefore drains through 8 calls instead o
 
 ## Stalled gateways
 
-At first a timeout of 15 s counted the same as an immediate 429, so [one refusal sent a request back to a stalled gateway](bugs/readers-clients-return-to-stalled-gateway.md). The client now marks a gateway whose latest call took 8 s or longer to fail.
-The duration decides and not the kind of error, because Node's connect timeout of 10 s and a proxy's 504 cost as much as the client's own timeout.
+At first a timeout of 15 s counted the same as an immediate 429, so [one refusal sent a request back to a stalled gateway](bugs/readers-clients-return-to-stalled-gateway.md). The client now marks a gateway whose latest call took 2 s or longer to fail. A first threshold of 8 s [missed a gateway without a quorum](bugs/clients-return-to-cut-off-gateway.md).
+Except for `overloaded`, the duration decides and not the kind of error, because Node's connect timeout of 10 s and a proxy's 504 cost as much as the client's own timeout.
 
 We rejected two other rules without building them. A mark that expires after 15 s would send new payouts back after the next refusal, for as long as the outage lasts. A ban until then would leave no attempt within the 30 s if the other gateway is down and the stalled one has recovered.
 So the mark lasts until a call to that gateway succeeds or fails quickly, and it changes only the order. A request prefers the others for 8 s or half of its remaining time, and goes to the stalled gateway at once if they can take it only later.

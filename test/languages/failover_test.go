@@ -87,7 +87,7 @@ func TestClientsWithFaultyGateways(t *testing.T) {
 			"slow retries": checkSlowRetries, "documented errors": checkDocumentedErrors, "repeated type": checkRepeatedType,
 			"refusals beside stalled gateway": checkRefusalsBesideStalledGateway, "recovered gateway": checkRecoveredGateway,
 			"failed lookup": checkFailedLookup, "invalid body": checkInvalidBody, "second stalled gateway": checkSecondStalledGateway,
-			"pending root": checkPendingRoot, "normalizing proxy": checkNormalizingProxy,
+			"cut-off gateway": checkCutOffGateway, "pending root": checkPendingRoot, "normalizing proxy": checkNormalizingProxy,
 		} {
 			group.Go(func() { t.Run(name, func(t *testing.T) { check(t, client) }) })
 		}
@@ -175,6 +175,35 @@ func checkRefusalsBesideStalledGateway(t *testing.T, client driver) {
 	checkReceipts(t, client, input)
 	if count := stalledCallCount.Load(); count > 1 {
 		t.Errorf("the stalled gateway got %d calls, expected only the first", count)
+	}
+}
+
+// checkCutOffGateway has one gateway fail as without a quorum, and the other refuse the second request after a long wait.
+// A third request starts while that one waits for its retry.
+func checkCutOffGateway(t *testing.T, client driver) {
+	const failureDelay = 3 * time.Second
+	var cutOffCallCount, healthyCallCount atomic.Int64
+	cutOff := startBatchServer(t, func(response http.ResponseWriter, _ []payoutFields) {
+		cutOffCallCount.Add(1)
+		time.Sleep(failureDelay)
+		response.WriteHeader(http.StatusServiceUnavailable)
+	})
+	healthy := startBatchServer(t, func(response http.ResponseWriter, requests []payoutFields) {
+		if healthyCallCount.Add(1) != 2 {
+			writeReceipts(response, requests)
+			return
+		}
+		time.Sleep(failureDelay)
+		response.Header().Set("Content-Type", "application/problem+json")
+		response.Header().Set("Retry-After", "2")
+		response.WriteHeader(http.StatusTooManyRequests)
+		fmt.Fprint(response, `{"code":"overloaded","detail":"scripted"}`)
+	})
+	input := newMessageScript(3, "m", cutOff, healthy)
+	input.Calls[1].AwaitsEarlierCalls, input.Calls[2].Delay = true, failureDelay.Seconds()+1
+	checkReceipts(t, client, input)
+	if count := cutOffCallCount.Load(); count > 1 {
+		t.Errorf("the gateway without a quorum got %d calls, expected only the first", count)
 	}
 }
 

@@ -23,8 +23,10 @@ MIN_BACKOFF, MAX_BACKOFF = 1.0, 4.0
 MAX_BATCH_LENGTH = 4 << 20
 # A larger body is halved after an unknown outcome, since a proxy's early 413 can be lost with the connection.
 MAX_REPEATED_LENGTH = 512 << 10
-# A call that fails after this many seconds marks its gateway as stalled. A retry prefers the other gateways for as long.
-STALL_DURATION = 8.0
+# A call that fails after the promised latency, in seconds, marks its gateway as stalled. Only a working gateway answers "overloaded", however late.
+STALL_DURATION = 2.0
+# For this many seconds, a retry prefers the gateways that are not stalled.
+MAX_FALLBACK_DELAY = 8.0
 # While a call is in progress, the next batch of first attempts starts no earlier than this many seconds after the previous one, unless it is full.
 # A call costs as much CPU time as dozens of its requests.
 MIN_BATCH_INTERVAL = 0.005
@@ -225,7 +227,7 @@ class Batcher(Generic[Result]):
             gateways.stalled_indexes.discard(gateway_index)
         except Exception as cause:  # noqa: BLE001 - Each future must get an outcome.
             error = cause if isinstance(cause, CustodyError) else CustodyError("unavailable", repr(cause))
-            is_stalled = error.is_retryable and time.monotonic() - now >= STALL_DURATION
+            is_stalled = error.is_retryable and error.code != "overloaded" and time.monotonic() - now >= STALL_DURATION
             if is_stalled:
                 gateways.stalled_indexes.add(gateway_index)
             else:
@@ -269,7 +271,7 @@ class Batcher(Generic[Result]):
         request.may_be_logged |= self._can_log and error.code == "unavailable"
         now, gateways = time.monotonic(), self._options.gateways
         if not request.retry_times or failed_index in gateways.stalled_indexes:
-            request.fallback_time = now + min(STALL_DURATION, (request.deadline - now) / 2)
+            request.fallback_time = now + min(MAX_FALLBACK_DELAY, (request.deadline - now) / 2)
         request.retry_times[failed_index] = retry_time
 
         def rank_gateway(index: int) -> tuple[float, float]:

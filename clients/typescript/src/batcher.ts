@@ -7,8 +7,10 @@ const maxBatchLength = 4 << 20;
 const maxRepeatedLength = 512 << 10;
 /** The number of answers that one worker checks at a time. Thousands would keep the event loop from reading responses. */
 const maxConcurrentChecks = 16;
-/** A call that fails after this time marks its gateway as stalled. A retry prefers the other gateways for as long. */
-const stallDurationMS = 8000;
+/** A call that fails after the promised latency marks its gateway as stalled. Only a working gateway answers `overloaded`, however late. */
+const stallDurationMS = 2000;
+/** For this time, a retry prefers the gateways that are not stalled. */
+const maxFallbackDelayMS = 8000;
 
 /** Is shared by the batchers of a client. */
 export class Gateways {
@@ -170,7 +172,7 @@ export class Batcher<Result> {
       gateways.stalledIndexes.delete(gatewayIndex);
     } catch (cause) {
       const error = cause instanceof CustodyError ? cause : new CustodyError("unavailable", String(cause));
-      const isStalled = error.isRetryable && performance.now() - now >= stallDurationMS;
+      const isStalled = error.isRetryable && error.code !== "overloaded" && performance.now() - now >= stallDurationMS;
       if (isStalled) gateways.stalledIndexes.add(gatewayIndex);
       else gateways.stalledIndexes.delete(gatewayIndex);
       // One request may make the whole body too large or invalid, and must not fail the others.
@@ -223,7 +225,7 @@ export class Batcher<Result> {
     request.mayBeLogged ||= this.canLog && error.code === "unavailable";
     const now = performance.now(), { gateways } = this.options;
     if (request.retryTimes.length === 0 || gateways.stalledIndexes.has(failedIndex)) {
-      request.fallbackTime = now + Math.min(stallDurationMS, (request.deadline - now) / 2);
+      request.fallbackTime = now + Math.min(maxFallbackDelayMS, (request.deadline - now) / 2);
     }
     request.retryTimes[failedIndex] = retryTime;
     const getRetryTime = (index: number) => request.retryTimes[index] ?? -Infinity;
