@@ -50,3 +50,14 @@ With a verifier, a payout fell from 584 and 566 µs to 418 µs in both runs of 8
 
 **Python.** `json.loads` and `json.dumps` built a decoder or an encoder for each call. Without that, the lenient search and the sorting of equal fields, the check of one receipt in a loop fell from 27 to 18 µs.
 The gain in a real run is smaller than the spread of the runs. There, checking and settling took 58 to 74 µs a payout instead of 74 to 98. The checks also compete with the submitting thread for the interpreter's lock, so 10,000 payouts went in 355 to 458 calls instead of the release's 128 to 275, each with its own connection.
+
+**A second attempt for TypeScript** gained nothing. These are µs of CPU time a payout in three alternating runs, for a process's second 10,000 payouts, on two CPUs that also ran the cluster.
+
+| Client, without a verifier | CPU time |
+|---|---|
+| `de5420b3` | 59, 62, 61 |
+| today's | 84, 81, 81 |
+| today's, without the comparison | 53, 61, 66 |
+| today's, with Node's `transcode` in place of `TextDecoder` | 85, 76, 86 |
+
+So the comparison is the whole difference. Its time is spread over the hash, two patterns, three parses and the base64, none with more than a quarter. `transcode` saved 5 µs a receipt in a loop, but nothing measurable in the client.
