@@ -48,8 +48,37 @@ That delay first followed the spread of the acknowledgements, which it raises it
 These runs treated 64 KiB as large. We then chose 128 KiB, to stay well above a full envelope of payouts, since a busy host looks congested too.
 With every envelope treated as large and congested, 2 of 20 schedules of the liveness simulation missed 2 s, and none did with a wait of at most 200 ms. So withheld acknowledgements do cost a large envelope time.
 
+## Abandoned envelopes and decoding
+
+With forty gateways of de5420b3 and all parties on the same cores, the log still stood for about 4 s. Each gateway sent 15,000 payouts and repeated them, and a quiet one sent five a second.
+These runs last 22 s on five cores, which other tests also used. Each figure is one run, and they vary widely.
+
+We expected votes to wait for the event loop. An execution trace showed that it ran for only 1 s in 15. Reading and decoding the clients' frames took 8 to 10 s of the two processors' time.
+A goroutine that reads votes waited 12 to 18 ms for a processor on average, and up to 0.6 s. Moving the link emulator to other cores changed nothing.
+But the worst seconds came after the first calls had timed out. The signers were then idle, while the mempool grew from under 1 MB to 18 MB.
+
+| Replicas | Gap, in s | The quiet client's slowest call, in s | The gateways' receipts, in thousands |
+|---|---|---|---|
+| before | 2.2, 2.4, 5.2 | 8.8, 9.0, 9.0 | 41, 14, 73 |
+| an envelope counts until it is applied | 0.9, 2.5, 3.0 | 4.8, 4.8, 7.6 | not counted, 43, 79 |
+| that, and all large frames are decoded one at a time | 1.4 | 6.1 | 69 |
+| that first rule, and overdrawn clients decode on a quarter of the processors | 1.3, 1.4 | 4.4, 9.0 | 30, 16 |
+| the same on an eighth | 1.0, 1.2, 0.9 | 3.7, 4.9, 4.6 | 29, 6, 56 |
+| the first rule, and no admission shortly before the caller leaves | 0.7, 1.2, 2.3 | 3.0, 3.5, 5.5 | 107, 97, 20 |
+| both rules and an eighth | 0.9, 1.3, 1.6, 1.1 | 1.8, 1.5, 1.9, **8.6** | 30, 39, 31, 18 |
+| also a tolerance of 16 small envelopes, which we kept | 0.9, 1.4, 0.9, 1.8 | 1.7, 1.8, 1.7, 2.2 | 56, 18, 25, 9 |
+
+The limit on decoding costs the overdrawn clients about two thirds of what they would get without it. We kept it, because the log and the other submitters come first.
+
+We did not trace the run of 8.6 s. By reading, a quiet client's grant among forty busy ones is below a few envelopes, so a lagging party could count it as overdrawn and decode its frames behind theirs. The tolerance prevents that.
+
+One submitter with 16 such clients at 80,000 payouts/s gave another a p99 of 1.7 and 2.5 s before, and of 0.9 and 1.0 s with both rules and the limit. It got 1.05 to 1.11 million receipts in all four runs.
+With forty current gateways, one run before and one after both had a gap of 1.0 s, and the slowest quiet call took 2.4 and 2.5 s.
+
+We did not limit the leader's blocks by its unapplied backlog. The voters would take a ready envelope that waits for censorship.
+
 ## What remains
 
 - A full link's queue delays the quiet client too. Its p99 was 1.3 to 2.0 s on 30 and 60 Mbit/s, and above 2 s on 10 Mbit/s.
 - A party that the quorum does not need still stood for up to 3 s.
-- A small call does not overtake a large envelope in its client's queue. Its jobs would have to overtake that envelope's jobs, which needs a queue for each submission. An envelope is dropped from the queue once its calls have ended, but its jobs are not.
+- A small call did not overtake a large envelope in its client's queue. That is [now fixed](bugs/small-call-waits-behind-large-call.md).

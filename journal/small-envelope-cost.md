@@ -20,7 +20,10 @@ About half of the total is paid for each block. The writer's own hand-offs were 
 | All three, in the cluster. The replicas' µs for each envelope: | 8,654, 8,363, 7,841 | 8,275, 8,239, 7,601 |
 
 The benchmark's p50 at 1,000 a second was 65 to 71 ms before, and 64 to 68 ms after. The cluster's was 183 to 217 ms, and 166 to 210 ms. An earlier pair at 5,000 a second showed no gain, with 149 and 148 µs.
-Three other runs at that rate failed, with both builds. We presume that a stall of the shared disk filled the sole submitter's quota of 4,096 envelopes.
+Three other runs at that rate failed, with both builds. We have no record of their errors, but we later reproduced two causes, both in the benchmark:
+
+- It signed all envelopes before the run, with a lifetime of 15 s. So the end of a run of 80,000 had expired. Each lifetime now starts at the envelope's due time, and that run passes.
+- It took a refusal for a failure. A pause of 1.2 s filled the sole submitter's quota of 4,096 envelopes, as a stall of the shared disk would. The benchmark now reports the refusals.
 
 ## Not built
 

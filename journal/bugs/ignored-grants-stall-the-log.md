@@ -31,9 +31,32 @@ Status: fixed. Rank 1.
 | the first row above, with the parties on four cores and the gateways on two others; "before" lacks only the third fix | 1.5 and 4.0 s | 1.0, 0.8 and 0.7 s |
 | the first row above, with all processes on the same six cores | | **3.9 s** |
 
-In the last row, forty busy processes take the cores from the parties. That remains, as a case of [starved hosts](starved-hosts.md). We have not measured separate machines.
+We first filed the last row under [starved hosts](starved-hosts.md), which was wrong. [A trace of it](../full-links.md#abandoned-envelopes-and-decoding) found three more causes:
+
+5. An envelope stopped counting against the grant when its submission ended, although it stayed in the mempool. The end of a later submission also made room for an earlier one.
+6. When the calls timed out, their waiting envelopes were admitted. The log ordered some 200,000 payouts that nobody waited for, ahead of the quiet submitter.
+7. Decoding took one of a replica's two processors, so each step of a vote waited in the Go scheduler.
+
+An envelope now counts until it is applied or expires. One that has waited until its caller is about to leave is admitted only if a peer has it. Clients beyond their grants decode on an eighth of the processors.
+
+| Forty gateways of de5420b3, all processes on five shared cores | Before | After |
+|---|---|---|
+| longest time without a block | 2.2, 2.4 and 5.2 s | 0.9, 1.4, 0.9 and 1.8 s |
+| a quiet submitter's median | 5.0, 2.9 and 4.3 s | 0.32, 0.32, 0.36 and 0.32 s |
+| its slowest call | 8.8, 9.0 and 9.0 s; 22 of 330 calls failed | 1.7, 1.8, 1.7 and 2.2 s; none failed |
+
+The longest gaps after the fix are in the first two seconds, in which the gateways parse their batches on four of the five cores. With the gateways at the lowest CPU priority, the gaps were 0.4 and 0.5 s, and the slowest quiet calls took 0.8 and 1.3 s.
 
 **Cost.** A client that connects after many others gets few stripes: four if it is the sixteenth. On a congested link, a large envelope takes about a round trip longer, and up to 4 s longer if a reachable party does not acknowledge it.
+On starved hosts, the jobs of a client that ignores its grant wait longer behind its own envelopes. The forty gateways got 9,000 to 56,000 receipts in 22 s, against 14,000 to 73,000 before.
 
-**Test.** `TestStripesOfAllConnectionsAreBounded`, `TestListenerRefusesStripesBeyondTheGrant`, the mempool's `congestion_test.go`, `TestTurnAtABottleneckCoversSeveralChunks` and `TestReleaseClientsThatFillTheLinksDelayNoBlock`.
+**Test.** Four tests each fail without their part of the later fixes:
+
+- `TestAbandonedEnvelopesDoNotDelayAQuietSubmitter` bounds the quiet submitter's latency. It computes that from the envelopes ahead of it at a fixed rate of the log, and so does not depend on the machine.
+- `TestEndOfLaterSubmissionsAdmitsNoEarlierEnvelope`
+- `TestEnvelopeThatWaitedUntilItsCallerLeavesIsSubmittedOnlyOnceAPeerHasIt`
+- `TestOverdrawnClientsDecodeOnAnEighthOfTheProcessors`
+
+The earlier fixes have `TestStripesOfAllConnectionsAreBounded`, `TestListenerRefusesStripesBeyondTheGrant`, the mempool's `congestion_test.go` and `TestTurnAtABottleneckCoversSeveralChunks`.
+`TestReleaseClientsThatFillTheLinksDelayNoBlock` runs real processes, but also passes without those fixes. No test runs the forty gateways.
 `BenchmarkReleaseClientsThatOverflowTheLinks` is the first row here. It showed the bug in each run, but is no test, because its emulator adds seconds on busy cores. The third fix has no test.
