@@ -60,3 +60,29 @@ The last row had 1,722 MiB and survived the cap before a call kept the receipts 
 ## Uploads
 
 Other shapes of load found [memory that no call was charged for](bugs/gateway-uploads-exceed-their-charge.md): the elements of a body that has not ended, and the decoder's buffer.
+
+These runs had a cluster, a gateway and its callers on two cores of a busy machine. The gateway first got 18,500 idle HTTP/2 connections, and then 25 s of repeated calls over HTTP/1.1.
+Three replicas were paused, except in the rows of stalled uploads and of conflicts. Each figure is one run's peak resident memory in MiB. The gateway's sockets held up to 103 MiB more, in samples.
+
+| Callers | Before | With the charges | And the ceiling |
+|---|--:|--:|--:|
+| 40 with one string of 34 MiB | 2,000, 2,020, 1,996 | 2,268 | 1,715, 1,730, 1,766 |
+| 12 with one string of 60 MiB | 2,209 | | 1,766 |
+| 400 with one string of 800 KiB | | | 1,789 |
+| 900 that stall after 14,999 empty payouts | 2,002 | 1,751 | 1,760 |
+| 16 with bodies of 61 MB | 1,793 | | 1,792 |
+| 30 with batches of 15,000 unknown keys | 1,784 | | 1,788 |
+| 12 with 11,200 payouts that conflict with messages of 16 KiB | 1,788 | | 1,764 |
+| 30 with batches of 15,000 payouts | 1,751 | | 1,749 |
+| 30 with batches of 15,000 new keys | 1,714 | | |
+| 480 with batches of 15,000 empty payouts | 1,775 | | |
+| 400 with batches of 15,000 invalid requests | 1,744 | | |
+
+So the three shapes that die under `ulimit -d` stay 250 MiB below the documented size. Still no run had a limit on resident memory, because the machine had no cgroup of our own.
+
+We first guessed that charging the decoder's buffer would suffice, and the peak rose instead. The likely cause is garbage: a refused call frees its reservation at once, and its buffers only at the next collection.
+On saturated cores the runtime caps the collector's CPU time, and then lets the heap pass its soft limit.
+
+- **A limit on one JSON value** would refuse a whole batch for one oversized message, and smaller values make as much garbage for each byte. Not built.
+- **Keeping the charge until the next collection** would block large calls at a gateway that is too idle to collect. Not built.
+- **Measuring the process** was built. After each 32 KiB of a body, the call compares the runtime's memory with 1,948 MiB, of which the ballast is never resident. Above that it is refused, and starts a collection. A single request is too small to be checked.
