@@ -20,7 +20,8 @@ func (c *Cluster) describePlannedWork(acknowledgedLoss string) string {
 		report := party.Report
 		isHealthy := report != nil && report.Problems.FindProblem(party.Party).Cause == "" && report.Ready && report.Recovery == status.RecoveryRejoined &&
 			!outdated.Contains(party.Party)
-		if !isHealthy || !report.Complete && !isAcknowledged {
+		// Only a joiner can lack later blocks than those of an acknowledged loss.
+		if !isHealthy || !report.Complete && (!isAcknowledged || report.Storage.MissingBlockCount > loss.Height) {
 			incomplete = incomplete.With(party.Party)
 		}
 		allowsRestart = allowsRestart && isHealthy
@@ -34,22 +35,29 @@ func (c *Cluster) describePlannedWork(acknowledgedLoss string) string {
 		return fmt.Sprintf("Planned work must wait for %s.", incomplete)
 	case isRefreshing:
 		return "Planned work must wait for the end of the refresh."
+	case isAcknowledged && loss.EntryCount > 0:
+		// The index of request IDs is built from the entries, so each disk has a copy that nothing can replace.
+		return "Planned work may start, except for emptying a disk or replacing a party."
 	}
 	return "Planned work may start."
 }
 
 // findLoss returns the gap that all parties report. If their gaps differ, one holds data that another can still fetch.
 // The exception is the surviving end of a segment of blocks: a disk can hold that, but an archive holds only whole segments.
+// A joiner reports no gap, and stays a joiner if entries are lost.
 func (c *Cluster) findLoss() (loss status.Gap, isLost bool) {
 	for _, party := range c {
 		if party.Report == nil {
 			return loss, false
 		}
-		if gap := party.Report.Storage.Gap; gap.Height >= loss.Height {
+		if gap := party.Report.Storage.Gap; gap.Height >= loss.Height && !party.Report.Storage.IsJoiner {
 			loss = gap
 		}
 	}
 	for _, party := range c {
+		if party.Report.Storage.IsJoiner && loss.EntryCount > 0 {
+			continue
+		}
 		gap := party.Report.Storage.Gap
 		if gap.Height > 0 && (gap.Height/status.SegmentSize+1)*status.SegmentSize-1 == loss.Height {
 			gap.Height = loss.Height
@@ -80,6 +88,11 @@ func (c *Cluster) describeLoss(acknowledgedLoss string) (lines []string) {
 	loss, isLost := c.findLoss()
 	if isLost {
 		lines = append(lines, fmt.Sprintf("No party has a verified copy of %s.", describeGap(loss)))
+		for _, party := range c {
+			if party.Report.Storage.IsJoiner {
+				lines = append(lines, fmt.Sprintf("%s cannot complete its index of request IDs without those entries.", party.Party))
+			}
+		}
 	}
 	switch {
 	case isLost && acknowledgedLoss == formatLoss(loss):

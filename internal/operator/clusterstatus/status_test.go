@@ -186,6 +186,31 @@ func TestOnlyLossAtAllPartiesCanBeAcknowledged(t *testing.T) {
 	}
 }
 
+// An empty disk could never get the index of request IDs again.
+func TestLossOfEntriesPermitsNoEmptyDisk(t *testing.T) {
+	const loss, limited = "65535/1048576", "\nPlanned work may start, except for emptying a disk or replacing a party.\n"
+	cluster := newRejoinedCluster(status.Storage{Gap: status.Gap{Height: 65535, EntryCount: 1 << 20}})
+	requireText := func(acknowledgedLoss string, expected ...string) {
+		t.Helper()
+		for _, part := range expected {
+			if text := cluster.FormatText(acknowledgedLoss); !strings.Contains(text, part) {
+				t.Errorf("the output lacks %q:\n%s", part, text)
+			}
+		}
+	}
+	requireText(loss, limited)
+	cluster[2].Report.Storage = status.Storage{IsJoiner: true, MissingBlockCount: 65536}
+	requireText("", "--acknowledge-loss "+loss, "party-3 cannot complete")
+	requireText(loss, "Planned work must wait for party-3, except for restarts")
+	cluster[2].Report.Storage.MissingBlockCount = 65535
+	requireText(loss, limited)
+
+	// Beside a loss of only blocks, a joiner will complete its index.
+	cluster = newRejoinedCluster(status.Storage{Gap: status.Gap{Height: 65535}})
+	cluster[2].Report.Storage = status.Storage{IsJoiner: true, MissingBlockCount: 65535}
+	requireText("65535/0", "has no effect", "Planned work must wait for")
+}
+
 // transportFunc answers HTTP requests without a network.
 type transportFunc func(*http.Request) (*http.Response, error)
 

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/storage/idindex"
@@ -27,6 +28,8 @@ const (
 	defaultMinJoinerGap = 1 << 18
 	// maxSwitchEntryCount bounds the entries that the switch indexes while the writer waits.
 	maxSwitchEntryCount = 1 << 13
+	// After maxStalledAttempts failures without a further entry, the old blocks no longer wait for the entries.
+	maxStalledAttempts = 5
 )
 
 // GetUnindexedPrefix identifies the entries that no lookup of a joiner searches. size is 0
@@ -116,20 +119,33 @@ func (x *requestIndex) openRecentIndex() error {
 }
 
 // backfillIndex returns nil once the index is complete, and an error only if the store has stopped.
-// It calls onFetched once it needs nothing more from the archive or the peers.
-func (x *requestIndex) backfillIndex(onFetched func()) error {
+// It calls onIdle once: when it needs nothing more from the archive or the peers, or when they supply nothing more.
+func (x *requestIndex) backfillIndex(onIdle func()) error {
+	onIdle = sync.OnceFunc(onIdle)
 	recent := x.getLiveIndex()
 	if recent == x.ids {
-		onFetched()
+		onIdle()
 		return nil
 	}
 	if err := x.verifyMainIndex(); err != nil {
 		return err
 	}
-	if err := x.retryUntilDone("complete the log", x.indexOmittedPrefix); err != nil {
+	stalledCount := 0
+	if err := x.retryUntilDone("complete the log", func() error {
+		if stalledCount == maxStalledAttempts {
+			onIdle()
+		}
+		indexedCount := x.ids.GetEnd()
+		err := x.indexOmittedPrefix()
+		stalledCount++
+		if x.ids.GetEnd() > indexedCount {
+			stalledCount = 0
+		}
+		return err
+	}); err != nil {
 		return err
 	}
-	onFetched()
+	onIdle()
 	if err := x.retryUntilDone("complete the log", x.catchUpMainIndex); err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/purlane/custody/internal/platform/durable"
@@ -142,6 +143,36 @@ func TestJoinerAppendsBeforeItsIndexIsComplete(t *testing.T) {
 }
 
 // The recent index must never have a gap, which would hide logged IDs.
+// entryLackingPeers have lost the old entries, until hasEntries is set.
+type entryLackingPeers struct {
+	*testPeers
+	hasEntries atomic.Bool
+}
+
+func (p *entryLackingPeers) FetchRecords(ctx context.Context, requested RecordRange, verify func([][]byte) error) ([][]byte, error) {
+	if requested.Table == TableChunks && requested.Count > 1 && !p.hasEntries.Load() {
+		return nil, errors.New("no party has the data")
+	}
+	return p.testPeers.FetchRecords(ctx, requested, verify)
+}
+
+func TestJoinerFetchesBlocksWhileNoPartyHasItsEntries(t *testing.T) {
+	t.Parallel()
+	chain, directory := newVersion5Chain(21, 70), t.TempDir()
+	source := openTestStore(t, chain.buildStore(t, 70))
+	copyTestSnapshot(t, source, 70, directory)
+	peers := &entryLackingPeers{testPeers: newTestPeers(t, source)}
+	store := openJoiner(t, directory, peers)
+	waitUntil(t, func() error {
+		if status := store.GetStatus(); status.MissingBlockCount > 0 || !status.IsJoiner {
+			return fmt.Errorf("the status is %+v, expected a joiner with all blocks", status)
+		}
+		return nil
+	})
+	peers.hasEntries.Store(true)
+	chain.waitForCompleteStore(t, store, 70)
+}
+
 func TestRecentIndexRestartsAtTheSnapshot(t *testing.T) {
 	chain := newVersion5Chain(23, 70)
 	source := openTestStore(t, chain.buildStore(t, 70))
