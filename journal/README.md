@@ -178,6 +178,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Rehearsing 100,000 private payouts a second](target-rehearsal.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Forced faults, and power losses in virtual time](chance-failures-forced.md)
+- [Leads that had no script](unconfirmed-leads.md)
 - [What the fixes after the fifth version cost together](cost-of-the-fixes-after-version-5.md)
 
 ## Reviews

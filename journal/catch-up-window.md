@@ -69,6 +69,13 @@ A busy host delays each range whatever the window, so a target of two round trip
 | The kernel's round trip, which has no scheduling delay | Not built. Each of 16 stripes gets about two samples a second, and a proxy hides the link. |
 | The excess of the probes that start a catch-up, up to 80 ms, and a count of the ranges that wait for a core | Chosen. No range can have delayed those probes, and they include both hosts. It is one sample of each peer, so a host that becomes busy later counts only through its waiting ranges. |
 
+On three busy cores, `BenchmarkCatchUp` with 180,000 payouts cannot tell the builds apart. These are seconds, from alternating runs.
+
+| Case | 100 ms | 20 ms | Measured |
+|---|---|---|---|
+| one party on 1 Gbit/s | 1.27, 1.29, 1.25 | 1.34, 1.48, 1.34 | 1.29, 1.58, 1.02 |
+| a pair on 100 Mbit/s | 2.43, 2.61, 2.18 | 2.19, 2.21, 1.89 | 2.21, 2.32, 2.16 |
+
 ## The servers' budget
 
 With five parties up, the budget is the next limit. Its floor of 4 MiB/s gives each of a pair 10 MB/s from five servers, which is no more than the old window allowed. It should grow from there, but the round trips of consensus rose by 10 to 15 ms when the
