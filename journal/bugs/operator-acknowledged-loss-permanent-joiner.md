@@ -17,4 +17,4 @@ That party stayed a joiner, never fetched the later blocks, and reported no gap,
 
 **What remains.** A disk that fails after such a loss leaves a joiner until a copy of the entries is restored. A peer's index cannot replace them, because nothing would prove it complete.
 
-**Tests.** `TestLossOfEntriesPermitsNoEmptyDisk` and `TestJoinerFetchesBlocksWhileNoPartyHasItsEntries`. The finder's script waits for the permission that is now refused.
+**Tests.** `TestLossOfEntriesPermitsNoEmptyDisk` and `TestJoinerFetchesBlocksWhileNoPartyHasItsEntries`. The finder's script waits for the permission that is now refused. A copy that accepts the new line and empties the disk anyway passed once: the party fetched the later blocks, and the gate opened again.

@@ -24,18 +24,15 @@ func (r *recordingTest) Errorf(format string, operands ...any) {
 
 func TestExpectFailure(t *testing.T) {
 	for _, c := range []struct {
-		checkResult     error
-		dependsOnTiming bool
-		expectedOutput  string
-		isFailure       bool
+		checkResult    error
+		expectedOutput string
+		isFailure      bool
 	}{
-		{errors.New("p99 is 3 s"), false, "shows: p99 is 3 s", false},
-		{errors.New("p99 is 3 s"), true, "shows: p99 is 3 s", false},
-		{nil, false, "no longer shows", true},
-		{nil, true, "did not show", false},
+		{errors.New("p99 is 3 s"), "shows: p99 is 3 s", false},
+		{nil, "no longer shows", true},
 	} {
 		recorder := &recordingTest{TB: t}
-		ExpectFailure(recorder, KnownBug{Name: "example", DependsOnTiming: c.dependsOnTiming}, func() error { return c.checkResult })
+		ExpectFailure(recorder, KnownBug{Name: "example"}, func() error { return c.checkResult })
 		if recorder.hasFailed != c.isFailure || !strings.Contains(recorder.output, c.expectedOutput) {
 			t.Errorf("%+v: hasFailed is %t with output %q", c, recorder.hasFailed, recorder.output)
 		}
