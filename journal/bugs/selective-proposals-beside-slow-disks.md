@@ -45,5 +45,16 @@ With fsyncs of 200 ms, the worst of twelve simulated attacks fell from 3.8 s to 
 **Why it is open.** With three or more disks at 200 ms, two leaders that propose only empty blocks still cost 2.06 to 2.17 s, and two that propose nothing 1.93 to 1.98 s. Each is replaced one timeout of the proposal after its fault.
 The rest is fsyncs in series: the spool, two `nullify` votes, `notarize`, `finalize` and the store, each behind a running one. Blocks of version 5 keep the old figures except for full pipelines, because the previous release signs no early proposal.
 
+**Holding votes back failed.** A voter on slow disks cast no vote for a chain of small blocks that omits a ready envelope, so that its vote log is idle at the term's end. These were prototypes in the simulation.
+Each cell is the worst p99 in ms of 15 attacks and four seeds with fsyncs of 200 ms, and the most term changes. In one seed the faulty parties claim slow disks.
+
+| A voter holds its vote | One slow disk | Two | Three | Five |
+|---|--:|--:|--:|--:|
+| never, as today | 1,560; 2 | 1,967; 2 | 2,205; 2 | 2,170; 2 |
+| only in a term's first slot | 1,618; 2 | 1,967; 2 | 2,116; 2 | 2,080; 2 |
+| while three parties state slow disks | 2,348; 5 | 2,568; 5 | 1,925; 2 | 1,975; 2 |
+
+The last rule meets the promise with three or more slow disks. But with fewer it replaced honest leaders, and missed the promise where today's code keeps it. The other misses it still, so neither was kept.
+
 **Test.** `TestLeaderAttacksBesideSlowDisksKeepPromisedLatency` requires the promise, and `TestFaultyLeadersBesideSlowDisks` runs real processes. `TestCensorsBesideSlowDisksKeepPromisedLatency` is the expected failure for version 6,
 and `TestSelectiveProposalsBesideSlowDisksKeepPromisedLatency` that for the earlier versions.
