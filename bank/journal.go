@@ -101,7 +101,7 @@ type journal struct {
 	returnedAt map[string]logPosition
 	// returnedIDs has the keys of returnedAt, and any lapsed returns, in the order of the journal.
 	returnedIDs []string
-	// hasOtherSize has each record.OtherSize.
+	// hasOtherSize has each record.OtherSize and each lapsed return. They count only for marks.
 	hasOtherSize map[statedReturn]bool
 	// isReturnedEarly has the returns with record.PrecedesAcceptance.
 	isReturnedEarly map[string]bool
@@ -223,6 +223,8 @@ func (j *journal) getBatch(number int) *batchInfo { return &j.batches[number-j.b
 func (j *journal) removeLapsedReturns(batch *batchInfo) {
 	for _, requestID := range batch.lateReturnIDs {
 		if !batch.isOmitted[requestID] {
+			// The payment system keeps the return's mark until its next booking.
+			j.hasOtherSize[statedReturn{requestID, j.returnedAt[requestID].Size}] = true
 			delete(j.returnedAt, requestID)
 		}
 	}

@@ -171,6 +171,11 @@ func TestReturnAfterARepeatedListingCanBeRecordedAgain(t *testing.T) {
 	recovered := lost.copyLedger()
 	logSize := assert.RequireValue(lost.returnWithOptions(0, ReturnOptions{}, "returned"))
 	assert.RequireValue(recovered.returnWithOptions(0, ReturnOptions{LogSize: logSize}, "returned"))
+	// The ledger did not know of the booking, so the payment system has appended a mark.
+	options := AcceptOptions{LastBatch: 1, HistoryHash: lost.getHistoryHash(1) + lost.formatReturnMarks("returned")}
+	for range 2 {
+		assert.RequireValue(recovered.acceptExactly(options, returned))
+	}
 	recovered.checkOutcome(lost.signReplacement("earlier", returned), "has no recorded return")
 	assert.RequireValue(recovered.recordReturn("returned"))
 	recovered.checkOutcome(lost.signReplacement("later", returned), accepted)

@@ -14,6 +14,8 @@ The second listing at that size was not even recorded.
 
 **Cost.** In a log without any new entry, a bank may list a batch twice, book it, get the payout back, and lose its ledger. It must then record the return as a new one, and the platform must sign another replacement.
 
+**A regression.** A model that tested this fix found that such a return lapsed, and took its mark's count with it. Every later run then stopped, and nothing was paid. A lapsed return now still counts for its mark.
+
 **What remains, and why.** The stopped payout itself is still paid, once. The restored ledger's run gets the same files, options and log as at a bank that has stopped nothing and has booked one of two batches, and must list the payout there.
 The test shows those inputs. `bank export` has no input from the payment system at all, so it cannot check a mark either. These options were judged from the code:
 
@@ -24,4 +26,4 @@ The test shows those inputs. `bank export` has no input from the payment system 
 | Demand a statement after a run's batches were booked only in part. | That is also how every crash between two bookings looks, and the released jobs would stop. |
 | A second stored value for the marks, which no booking replaces. | Required, it breaks every job. Optional, the bank that ignores the guide lacks it. |
 
-**Test.** `TestErasedMarkPaysNoDebtTwice` fails without the fix. `TestReturnAfterARepeatedListingCanBeRecordedAgain` covers the cost.
+**Test.** `TestErasedMarkPaysNoDebtTwice` fails without the fix. `TestReturnAfterARepeatedListingCanBeRecordedAgain` covers the cost, and fails with the regression.
