@@ -76,6 +76,9 @@ On three busy cores, `BenchmarkCatchUp` with 180,000 payouts cannot tell the bui
 | one party on 1 Gbit/s | 1.27, 1.29, 1.25 | 1.34, 1.48, 1.34 | 1.29, 1.58, 1.02 |
 | a pair on 100 Mbit/s | 2.43, 2.61, 2.18 | 2.19, 2.21, 1.89 | 2.21, 2.32, 2.16 |
 
+The shorter queue shows in `return-4s`, at 2,000 payouts/s on those cores. The worst stall after a return was 872, 944 and 926 ms with the margin of 100 ms, and 578, 564 and 798 ms with the measured one. No run had a miss.
+The two earlier runs with misses had 12,000 payouts/s, which three cores cannot carry, so they were not repeated. Neither was a catch-up at 100,000 payouts/s.
+
 ## The servers' budget
 
 With five parties up, the budget is the next limit. Its floor of 4 MiB/s gives each of a pair 10 MB/s from five servers, which is no more than the old window allowed. It should grow from there, but the round trips of consensus rose by 10 to 15 ms when the
