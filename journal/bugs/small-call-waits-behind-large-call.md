@@ -22,4 +22,7 @@ The payouts were limited by the cores, and show no difference.
 
 **Cost.** A large envelope now follows the jobs of the previous one, so it reaches the four signers later than the other parties. A small call still waits for the one envelope that is being written, and for what the kernel has buffered.
 
+A lasting overload of the link gains nothing. On 25 Mbit/s with batches of 5,000 payouts at 12,000/s, six runs each signed 3,300 to 4,900 a second with the third queue, and 3,800 to 5,900 without it. The means differ by a tenth.
+The single calls' p99 was 1.7 to 3.2 s with it, and 1.7 to 2.3 s without. We also tried giving large jobs only a quarter of the envelopes' bytes, and letting jobs below 4 KiB overtake them. Three runs had a p99 of 1.9 to 4.4 s, so we dropped that.
+
 **Test.** `TestSmallCallOvertakesTheQueuedEnvelopesOfALargeOne` fails without the fix. `bulk_test.go` in `internal/network/transport` and `TestJobOfADroppedEnvelopeKeepsOnlyWhatNamesItsNonces` cover the rules.

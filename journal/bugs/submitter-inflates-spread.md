@@ -11,6 +11,7 @@ Status: fixed. Rank 2.
 **Fix.** Each account has its own spread.
 
 **Cost.** A submitter's first large envelope has only its own spread, and so waits for the last two copies less long.
+In `BenchmarkReleaseClientsThatOverflowTheLinks`, the longest time without a block was 0.7, 0.3 and 0.2 s before, and 0.5, 0.9 and 0.4 s with this and the [later fixes of the stall](ignored-grants-stall-the-log.md).
 The delay before a fetch, of at most 2 s, is still shared, because the submitter of a missing envelope is unknown. It holds back only a large envelope that its own client sent to fewer than five parties.
 
 **Test.** `TestSpreadOfOneSubmitterDelaysNoOther` fails with a shared spread.
