@@ -12,7 +12,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Fewer fsyncs in series](serial-fsyncs.md)
 - [Proposals ahead of the disk, and three fsyncs in series](proposals-ahead-of-the-disk.md)
 - [Relayed proposals, and the claim of one slow disk](relayed-proposals.md)
-- [Empty blocks do not follow a step of the clocks](clock-steps.md)
+- [Two attempts to keep empty blocks from following a step of the clocks](clock-steps.md)
 - [Whether term changes on busy hosts cost latency](term-changes-on-busy-hosts.md)
 - [The worst window with one slow disk among five parties](one-slow-disk-of-five.md)
 - [Whether early proposals pay](early-proposals.md)

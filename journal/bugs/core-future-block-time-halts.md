@@ -31,8 +31,7 @@ the clocks from over 10 s ahead. On real processes under load, signing resumed 0
 A rule that signs in the first also signs in the second. With the clocks' time, it backdates the payout in the second, so a limit is spent twice and a void misses it. With the block's time, it renews every limit a day early in the first.
 Only an operator's knowledge can tell them apart. A command for that would be a new feature, and would need the rules of 95d2c02.
 
-**What version 6 prevents.** [Clocks that step while the replicas run](clock-step-halts-signing.md), as in the first report, no longer cause the halt. It remains for the first history above, for an envelope
-whose sender has the same wrong clock, and after 2 s without a finalization beside a party that started with that clock or lies. [The decision](../clock-steps.md) has the attempt to cover a start too, which backdated a payout.
+**Prevention is not safe either.** [Two further attempts](../clock-steps.md) kept empty blocks from following a step of the clocks. The second ended this halt on real processes, but both backdated a payout in another history, and are reverted.
 
 The parties should use independent time sources, and a time daemon that refuses large steps.
 

@@ -53,9 +53,6 @@ var clockScenarios = []scenario{
 	}},
 }
 
-// quorumClockScenario has its own cluster, because its cosignatures with a wrong time are exempt from the history's check.
-var quorumClockScenario = scenario{name: "five-clocks-ahead", hasHostFaults: true, inject: (*run).stepQuorumClocks}
-
 func getLauncherBinary(t testing.TB) string {
 	return cluster.GetProgram(t, "./test/hostfaults/launcher")
 }
@@ -175,17 +172,6 @@ func (r *run) stepLeaderClocks(offset time.Duration) {
 	cluster.WaitUntil(r.t, "the parties with wrong clocks are replaced", func() error { return r.checkReplaced(parties) })
 }
 
-// stepQuorumClocks requires the service once five clocks, which include the leader's, have been an hour ahead.
-func (r *run) stepQuorumClocks() {
-	parties := protocol.AllParties &^ selectPair(getLaterLeader(r.fetchLeader(0), 3), 2)
-	r.result.mayStall = true
-	r.checker.DeclareWrongTime(time.Now().Add(time.Hour))
-	r.setClockOffset(parties, time.Hour)
-	time.Sleep(protocol.MaxClockSkew)
-	r.setClockOffset(parties, 0)
-	r.requireService(0)
-}
-
 func TestSlowHosts(t *testing.T) {
 	suite.RequireFull(t)
 	cluster.RunInParallelUnderLoad(t)
@@ -206,5 +192,4 @@ func TestWrongClocks(t *testing.T) {
 	clockProfile.executable, err = hostfaults.BuildWithClockOffset(filepath.Join(cluster.GetRepositoryRoot(t), "cmd", "custody"), t.TempDir())
 	cluster.RequireNoError(t, err)
 	runGroup(t, clockScenarios, clockProfile)
-	runGroup(t, []scenario{quorumClockScenario}, clockProfile)
 }

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/purlane/custody/internal/protocol"
 )
@@ -16,17 +15,6 @@ type sizeRange struct{ smallest, largest uint64 }
 type cosignedSizes struct {
 	mutex  sync.Mutex
 	ranges [partyCount + 1]map[uint64]sizeRange
-	// wrongTimestamp, unless it is 0, is the lowest timestamp that only a wrong clock has reached.
-	wrongTimestamp uint64
-}
-
-// DeclareWrongTime states that the test sets clocks ahead to wrongTime or later, which no correct clock
-// reaches during the test. A cosignature with such a timestamp is not compared with the others.
-func (c *Checker) DeclareWrongTime(wrongTime time.Time) {
-	sizes := &c.verifier.cosignedSizes
-	sizes.mutex.Lock()
-	defer sizes.mutex.Unlock()
-	sizes.wrongTimestamp = uint64(wrongTime.Unix())
 }
 
 func (s *cosignedSizes) addCosignature(party protocol.PartyID, timestamp, size uint64) {
@@ -52,9 +40,6 @@ func (c *Checker) checkCosignatureTimes() {
 	for _, party := range c.config.Honest.ListMembers() {
 		var largest uint64
 		for _, timestamp := range slices.Sorted(maps.Keys(sizes.ranges[party])) {
-			if sizes.wrongTimestamp != 0 && timestamp >= sizes.wrongTimestamp {
-				break
-			}
 			cosigned := sizes.ranges[party][timestamp]
 			if cosigned.smallest < largest {
 				c.addViolation(MisdatedCosignature, "%s cosigned size %d at time %d, and size %d at an earlier time", party, cosigned.smallest, timestamp, largest)

@@ -14,7 +14,6 @@ import (
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/platform/durable"
-	"github.com/purlane/custody/internal/platform/process"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/ordering/consensus"
@@ -153,10 +152,7 @@ func New(configuration Config, last protocol.FinalizedBlock) (_ *Host, err error
 	if last.Block.Height > 0 {
 		stored.Finalized = last
 	}
-	coreConfig := consensus.Config{
-		Membership: replica.Membership, Self: replica.Party, PrivateKey: replica.ReplicaKey, Payloads: h.loop.pool,
-		ConnectedAt: configuration.ConnectedAt, GetSuspendedTime: process.GetSuspendedTime,
-	}
+	coreConfig := consensus.Config{Membership: replica.Membership, Self: replica.Party, PrivateKey: replica.ReplicaKey, Payloads: h.loop.pool, ConnectedAt: configuration.ConnectedAt}
 	rand.Read(coreConfig.Challenge[:])
 	if h.loop.core, err = consensus.New(coreConfig, stored, time.Now()); err != nil {
 		return nil, fmt.Errorf("restore consensus from %s: %w", replica.DataDirectory, err)

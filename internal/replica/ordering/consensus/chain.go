@@ -194,7 +194,6 @@ func (c *Core) deliverFinalized() {
 			c.output.Finalized = append(c.output.Finalized, finalized)
 			ch.markDelivered(branch[i], i == 0)
 		}
-		c.confirmClock(ch.delivered.block)
 	}
 }
 
@@ -224,6 +223,5 @@ func (c *Core) skipDelivery(block *protocol.Block, digest protocol.Digest) {
 	})
 	if block.Height > c.chain.delivered.block.Height {
 		c.chain.markDelivered(c.chain.addBlock(block, digest), true)
-		c.confirmClock(block)
 	}
 }

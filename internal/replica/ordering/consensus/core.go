@@ -59,9 +59,6 @@ type Core struct {
 	// clock is the host's last reading. Only block time uses its wall-clock part.
 	start, clock time.Time
 	now          instant
-	// confirmedOffset is the sum of the clock's forward steps that a finalized block has reached, less the suspended time at the start.
-	confirmedOffset  time.Duration
-	getSuspendedTime func() time.Duration
 	// changed is true if an event may have enabled a rule that applyRules evaluates.
 	changed  bool
 	deadline instant
@@ -133,9 +130,7 @@ func newCore(config Config, clusterID protocol.Digest, scheme signatureScheme, l
 		changed:        true,
 
 		changeProbeBudget: rate.NewLimiter(rate.Every(keepaliveInterval), changeProbeBurst),
-		getSuspendedTime:  config.GetSuspendedTime,
 	}
-	c.startClock(stored.Previous)
 	if !config.ConnectedAt.IsZero() {
 		c.recovery.contactedAt = config.ConnectedAt.Sub(now)
 	}

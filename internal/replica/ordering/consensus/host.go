@@ -54,8 +54,6 @@ type Config struct {
 	// ConnectedAt is when the third peer connected, if that was before the core's start, and
 	// otherwise zero. The messages of the connected peers have waited in the sockets.
 	ConnectedAt time.Time
-	// GetSuspendedTime returns the total time that the monotonic clock has omitted. If it is nil, that time is 0.
-	GetSuspendedTime func() time.Duration
 }
 
 // Stored is the host's durable state at start.

@@ -86,16 +86,17 @@ func (c *Core) proposeBlock(view uint64, parentDigest protocol.Digest) {
 	if !isDue {
 		return
 	}
-	envelopes := c.payloads.BuildPayload(ancestors, max(c.getClockMS(), parent.block.TimestampMS))
+	timestampMS := max(c.getClockMS(), parent.block.TimestampMS)
+	envelopes := c.payloads.BuildPayload(ancestors, timestampMS)
 	block := &protocol.Block{
-		Version:    c.computeBlockVersion(parent.block, envelopes),
-		Height:     parent.block.Height + 1,
-		View:       view,
-		ParentView: parent.block.View,
-		Parent:     parent.digest,
-		Envelopes:  envelopes,
+		Version:     c.computeBlockVersion(parent.block, envelopes),
+		Height:      parent.block.Height + 1,
+		View:        view,
+		ParentView:  parent.block.View,
+		Parent:      parent.digest,
+		TimestampMS: timestampMS,
+		Envelopes:   envelopes,
 	}
-	block.TimestampMS = max(c.getClockForBlockMS(block), parent.block.TimestampMS)
 	// The blocks of a backlog follow each other at once. A late block shortens the next
 	// interval, so that envelopes which arrive at the block rate, with jitter, do not wait.
 	if len(block.Envelopes) == 0 || !c.payloads.HasWork(append(ancestors, block)) {
@@ -107,6 +108,8 @@ func (c *Core) proposeBlock(view uint64, parentDigest protocol.Digest) {
 	c.castVote(subject)
 	c.changed = true
 }
+
+func (c *Core) getClockMS() uint64 { return uint64(c.clock.UnixMilli()) }
 
 // notarizeProposals votes for the valid proposals from view on, in slot order.
 // It checks those above a Pending one too, so that their fetches overlap.
@@ -165,7 +168,8 @@ func (c *Core) hasValidParent(block *protocol.Block, precedingDigest protocol.Di
 }
 
 func (c *Core) checkProposal(block, parent *protocol.Block, ancestors []*protocol.Block) protocol.Verdict {
-	if block.Height != parent.Height+1 || block.ParentView != parent.View || !c.hasValidTime(block, parent) {
+	if block.Height != parent.Height+1 || block.ParentView != parent.View ||
+		!isValidTime(block.TimestampMS, parent.TimestampMS, c.getClockMS()) {
 		return protocol.BlockInvalid
 	}
 	verdict := c.payloads.CheckPayload(ancestors, block, GetLeader(block.View))
@@ -179,4 +183,11 @@ func (c *Core) checkProposal(block, parent *protocol.Block, ancestors []*protoco
 // A leader has no choice, so it cannot spend an activation in a block that ignores it.
 func (c *Core) computeBlockVersion(parent *protocol.Block, envelopes []protocol.EnvelopeRef) uint8 {
 	return max(c.firstRules, parent.Version, c.payloads.FindActivatedVersion(envelopes))
+}
+
+// isValidTime applies only to proposals, never to certified blocks. A block may
+// always be as far ahead as its parent, because its leader has no other choice.
+func isValidTime(blockMS, parentMS, clockMS uint64) bool {
+	skewMS := uint64(protocol.MaxClockSkew.Milliseconds())
+	return blockMS >= parentMS && blockMS <= max(parentMS, clockMS+skewMS) && blockMS+skewMS >= clockMS
 }

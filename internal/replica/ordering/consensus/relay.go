@@ -117,7 +117,7 @@ func (c *Core) relayProposals() {
 			c.sendImmediately(c.others, r.evidence)
 		}
 		// Such a block can be valid for some voters, and too old for those that get it or sync it later.
-		arrivalMS := c.getClockForBlockMS(r.evidence.Block) - uint64((c.now - r.proposedAt).Milliseconds())
+		arrivalMS := c.getClockMS() - uint64((c.now - r.proposedAt).Milliseconds())
 		if view > c.certifiedView && r.evidence.Block.TimestampMS+uint64(maxProposalAge.Milliseconds()) < arrivalMS {
 			c.term.hasInvalidProposal = true
 		}

@@ -378,7 +378,7 @@ func (c *checker) checkBlock(h *simHost, subject Subject) {
 		block.Height != parent.Height+1 || block.ParentView != parent.View || block.TimestampMS < parent.TimestampMS {
 		panic(fmt.Sprintf("%s votes for %+v, which cannot follow %+v", h.id, block, parent))
 	}
-	if offset := time.UnixMilli(int64(block.TimestampMS)).Sub(h.getClock()); offset.Abs() > time.Minute && !h.hasSteppedClock {
+	if offset := time.UnixMilli(int64(block.TimestampMS)).Sub(h.getClock()); offset.Abs() > time.Minute {
 		panic(fmt.Sprintf("%s votes for a block whose time is off by %s", h.id, offset))
 	}
 }

@@ -52,12 +52,7 @@ type simHost struct {
 	resolver simResolver
 	// incarnation invalidates the scheduled actions of a crashed process.
 	incarnation uint64
-	// clockStep changes only the wall clock, so it may change while the host runs.
-	clockOffset, clockStep time.Duration
-	// suspendedTime is the part of clockStep for which the machine was suspended.
-	suspendedTime time.Duration
-	// hasSteppedClock exempts the host from the checker's comparison of blocks with its clock, which a valid block can then fail.
-	hasSteppedClock bool
+	clockOffset time.Duration
 
 	// extraDiskDelay is added to each fsync of this host.
 	extraDiskDelay time.Duration
@@ -95,6 +90,8 @@ func (s *simulation) addHost(id protocol.PartyID) *simHost {
 	s.hosts = append(s.hosts, h)
 	return h
 }
+
+func (h *simHost) getClock() time.Time { return simEpoch.Add(h.sim.now + h.clockOffset) }
 
 // scheduleAction runs action after delay unless the host crashes first.
 func (h *simHost) scheduleAction(delay time.Duration, action func()) {
@@ -164,7 +161,7 @@ func (h *simHost) startCoreAfter(previous *Core) {
 	}
 	h.startMempool()
 	h.startSigner()
-	config := Config{Membership: &s.membership, Self: h.id, Payloads: simPayloads{h.pool, h}, GetSuspendedTime: func() time.Duration { return h.suspendedTime }}
+	config := Config{Membership: &s.membership, Self: h.id, Payloads: simPayloads{h.pool, h}}
 	binary.BigEndian.PutUint64(config.Challenge[:], s.random.Uint64())
 	scheme := checksumScheme{self: h.id, onSign: func(subject Subject) { s.checker.observeSigning(h, subject) }}
 	s.checker.observeStart(h)
@@ -297,7 +294,7 @@ func (h *simHost) isQuorumAhead() bool {
 }
 
 func (h *simHost) scheduleWake(deadline time.Time) {
-	wakeAt := deadline.Sub(monotonicEpoch) - h.clockOffset
+	wakeAt := deadline.Sub(simEpoch) - h.clockOffset
 	if wakeAt >= h.wakeAt {
 		return
 	}
