@@ -77,6 +77,8 @@ func TestRunbookProcedures(t *testing.T) {
 			if title == "A move" {
 				// The next secret of an unfinished rotation may be in use, so a move must keep it.
 				blocks = slices.Concat([]string{"custody setup secrets --dir operator-2/next --roles operator\n"}, blocks, []string{"rm operator-2/next/operator.{key,pub}\nrmdir operator-2/next\n"})
+				// So must the credentials of an archive.
+				blocks = slices.Concat([]string{"touch party-2/s3-credentials.toml\n"}, blocks, []string{"rm party-2/s3-credentials.toml\n"})
 			}
 			if title == "A stolen submitter key" {
 				blocks = append(blocks, "SUBMITTER=$NEW_SUBMITTER\n")
