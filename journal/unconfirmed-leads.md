@@ -61,6 +61,9 @@ After the release `de5420b3`, models listed what they had only read in the code,
 | latency | Two parties flood the others. | [Fixed](bugs/flood-beside-obstructing-parties.md) in simulation. On saturated cores it is a starved host. |
 | latency | The backlog of an outage, slow copies, a false penalty, further checkpoint sessions, and a liar without a transfer limit. | Read again. Each has no quorum or stays under 2 s, and a test with a firm limit. They stay [deliberate](bugs/README.md#deliberate). |
 | operators | An acknowledged loss of entries permits emptying a disk. | Found on real processes, and [fixed](bugs/operator-acknowledged-loss-permanent-joiner.md). |
+| operators | Lost objects delay an archive's repairs, and a move deletes its credentials. | Fixed, [the first](bugs/archive-lost-objects-delay-repairs.md) and [the second](bugs/runbook-move-deletes-credentials.md). |
+| operators | `store check` only warns about objects that gave no answer, and a missing list of IDs counts as a gap in the entries. | No wrong answer, read. The warning counts the unchecked objects, and the list is written again from its segment's entries. |
+| operators | A restored backup once logged false damage of `log/kept`. `CustodyCeremonyStalled` may fire during a healthy refresh of 100,000 keys. | **Not tried.** The alert fires if any ceremony is open for 15 minutes, whatever the progress. |
 | tests | The rolling upgrade and the rejoin failed, and a replica vanished. | [See below.](#failures-whose-errors-were-lost) |
 
 ## The panics in `Apply`
@@ -86,7 +89,7 @@ We repeated them on three cores of a host whose load average was 100 to 210. No 
 | `BenchmarkRejoin`, 10^6 entries and 6,000/s | It failed. 8,797 fresh calls were refused as `overloaded`. All 1,100 calls with old IDs were right. |
 | `TestRollingUpgrade` | It passed in 371 s, with a worst window of 1.1 s. |
 | the same, beside twelve busy loops | **It failed as before,** in 793 s: 386 of 75,418 calls had no answer in 9 s. |
-| `TestReplaceEveryPartyUnderLoad` | It passed once. |
+| `TestReplaceEveryPartyUnderLoad` | It passed four times. |
 
 So both benchmarks fail by refusals once the hosts lack CPU time, which the steal time of the lost runs suggests. Their errors are still lost, so this is the likely cause and no proof.
 

@@ -64,25 +64,36 @@ func (a *archiveSource) addCorruptObjects(ids []objectID) error {
 	return a.checkWrite(err)
 }
 
-// repairObject attempts the first corrupt object. After a failure that becomes the last, so it delays no other.
+// repairObject attempts one corrupt object, which becomes the last after a failure. Each object gets its first attempt
+// before any gets a second. Only a repeated or inconclusive failure pauses the step, so lost objects delay no other.
 func (a *archiver) repairObject() (bool, error) {
 	current := a.catalog.current.Load()
 	if len(current.Corrupt) == 0 {
 		return false, nil
 	}
-	id := current.Corrupt[0]
+	position := max(slices.IndexFunc(current.Corrupt, func(id objectID) bool { return !a.hasFailedRepair[id] }), 0)
+	id := current.Corrupt[position]
 	var failure error
 	if current.hasObject(id) {
 		failure = a.storeObject(a.newListedWalk(id))
 	}
-	if failure == nil {
+	isRepaired := failure == nil
+	switch {
+	case isRepaired:
 		a.logger.Info("repaired an object of the archive", "object", id.getName())
-	} else if failure = fmt.Errorf("object %s: %w", id.getName(), failure); len(current.Corrupt) == 1 {
-		return false, failure
+		delete(a.hasFailedRepair, id)
+	case len(current.Corrupt) == 1:
+		return false, fmt.Errorf("object %s: %w", id.getName(), failure)
+	case a.hasFailedRepair[id] || errors.Is(failure, bucket.ErrInconclusive):
+		a.hasFailedRepair[id], failure = true, fmt.Errorf("object %s: %w", id.getName(), failure)
+	default:
+		a.logger.Warn("cannot repair the archive yet", "object", id.getName(), "error", failure)
+		a.hasFailedRepair[id], failure = true, nil
 	}
 	// Others only append to the list.
 	return true, errors.Join(failure, a.changeCatalog(func(c *catalog) {
-		if c.Corrupt = slices.Clone(c.Corrupt[1:]); failure != nil {
+		c.Corrupt = slices.Delete(slices.Clone(c.Corrupt), position, position+1)
+		if !isRepaired {
 			c.Corrupt = append(c.Corrupt, id)
 		}
 	}))

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/purlane/custody/internal/platform/durable/durabletest"
 	"github.com/purlane/custody/internal/protocol/status"
@@ -199,5 +200,28 @@ func TestObjectUnderRepairIsNotReportedAgain(t *testing.T) {
 		if corrupt := s.catalog.current.Load().Corrupt; !slices.Equal(corrupt, []objectID{lost}) {
 			t.Errorf("the damaged objects are %v, expected %v once", corrupt, lost)
 		}
+	}
+}
+
+func TestUnrepairableObjectsDelayNoOtherRepair(t *testing.T) {
+	t.Parallel()
+	s := newAgedStore(t, getAgedChain())
+	s.sizes.archiveInterval = time.Hour
+	s.reopen(nil)
+	// Without peers only this object can be repaired, from the intact chunks of its segment.
+	repairable := objectID{tableIDLists, 1}
+	lost := []objectID{{TableChunks, 0}, {TableBlocks, 0}, {TableBlocks, 1}}
+	for _, id := range append(slices.Clone(lost), repairable) {
+		assert.RequireNoError(t, os.Remove(filepath.Join(s.bucket.directory, id.getName())))
+		assert.RequireNoError(t, s.archive.addCorruptObjects([]objectID{id}))
+	}
+	steps := s.archiver.listSteps()
+	for passCount := 0; s.archiver.runSteps(steps); passCount++ {
+		if passCount == 100 {
+			t.Fatal("the archiver repeats the failed repairs without a pause")
+		}
+	}
+	if corrupt := s.catalog.current.Load().Corrupt; len(corrupt) != len(lost) || slices.Contains(corrupt, repairable) || !s.archiver.isFailing.Load() {
+		t.Errorf("the damaged objects are %v and isFailing is %t at the first pause, expected only %v and true", corrupt, s.archiver.isFailing.Load(), lost)
 	}
 }

@@ -60,12 +60,15 @@ type archiver struct {
 	// earlierChainRetryTime ends the pause after a failure of archiveChain below the archived height.
 	earlierChainRetryTime time.Time
 	earlierChainBackoff   wait.Backoff
+	// hasFailedRepair has the corrupt objects that this process has attempted to repair.
+	hasFailedRepair map[objectID]bool
 }
 
 func newArchiver(s *Store, owner Owner) *archiver {
 	return &archiver{
 		archiveSource: s.archive, owner: owner, chain: s.chainStore, log: s.logStore, index: s.requestIndex, snapshots: s.snapshotSet, createdAt: time.Now(),
 		throttle: newThrottle(s.ctx, s.archive.BytesPerSecond), endCatalogWait: sync.OnceFunc(func() { close(s.catalogChecked) }),
+		hasFailedRepair: map[objectID]bool{},
 	}
 }
 
