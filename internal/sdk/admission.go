@@ -17,6 +17,10 @@ const (
 	minReadCredits = 80
 	// Reads leave unused writeHeadroomFactor times the credits that the writes have in flight.
 	writeHeadroomFactor = 2
+	// Reads are moderate while those that arrive in a second cost at most moderateReadFraction of the grant. That fraction is then
+	// reserved for them. Their rate is measured over about readDecayTime, so a flood takes little of it.
+	moderateReadFraction = 1.0 / 8
+	readDecayTime        = 200 * time.Millisecond
 
 	// maxAnswerGap is the time without an answer after which the cluster is stalled.
 	maxAnswerGap = 500 * time.Millisecond
@@ -117,6 +121,8 @@ type admission struct {
 
 	// arrivalCost is the decaying sum of the costs of the small writes that had to wait for capacity.
 	arrivalCost float64
+	// readRate is the decaying mean of the cost of the reads that arrive in a second.
+	readRate float64
 	// answeredAt is the time of the latest answer, and decidedAt that of the latest call of decideCalls.
 	answeredAt, decidedAt time.Time
 	queues                [classCount]waitQueue
@@ -158,6 +164,9 @@ func (a *admission) getRoom(now time.Time, class callClass) float64 {
 	queue, fractions := &a.queues[class], grantFractions[class]
 	totalLimit, reservedLimit := fractions.total*a.grant.Limit, fractions.reserved*a.grant.Limit
 	if class == classRead {
+		if moderateLimit := moderateReadFraction * a.grant.Limit; a.readRate <= moderateLimit {
+			reservedLimit = moderateLimit
+		}
 		reservedLimit = max(reservedLimit, minReadCredits)
 	}
 	if !a.lacksCapacity(now, class) && !a.isOverloaded(now, queue) {
@@ -180,10 +189,15 @@ func (a *admission) getSpareLimit(class callClass) float64 {
 	}
 }
 
+// areReadsConfined reports whether the writes take so much of the grant that reads get no spare capacity.
+func (a *admission) areReadsConfined() bool {
+	return a.getSpareLimit(classRead) <= grantFractions[classRead].total*a.grant.Limit
+}
+
 // lacksCapacity reports whether the waiters of class wait for capacity, and not for the end of a stall or for a
 // larger grant. Reads that wait for the links or for the writes' part of the grant do, because it does not grow for them.
 func (a *admission) lacksCapacity(now time.Time, class callClass) bool {
-	isConfined := class == classRead && (a.hasMessageBacklog || a.getSpareLimit(class) <= grantFractions[class].total*a.grant.Limit)
+	isConfined := class == classRead && (a.hasMessageBacklog || a.areReadsConfined())
 	return !a.isRecovering && (a.grant.IsSaturated || isConfined && now.Sub(a.answeredAt) < maxAnswerGap)
 }
 
@@ -218,6 +232,9 @@ func (a *admission) recordVerdict(decided *call, given verdict) {
 func (a *admission) enqueueCall(now time.Time, arrived *call) {
 	class := arrived.getClass()
 	queue := &a.queues[class]
+	if class == classRead {
+		a.readRate += arrived.load.getCost() / readDecayTime.Seconds()
+	}
 	if class != classLargeWrite && queue.waiters.Len() == 0 && a.hasRoom(now, class) {
 		a.admitCall(now, arrived)
 		return
@@ -274,6 +291,19 @@ func (a *admission) measureGrowth(now time.Time, class callClass) {
 	}
 }
 
+// endOverloadsInStall lets the calls wait again once the parties neither answer nor are saturated. Without
+// answers every call would exceed maxOverloadWait, and each refusal would prolong the overload.
+func (a *admission) endOverloadsInStall(now time.Time) {
+	if a.grant.IsSaturated || now.Sub(a.answeredAt) < health.ResponseTimeout {
+		return
+	}
+	for class := range classCount {
+		if queue := &a.queues[class]; !queue.overloadedAt.IsZero() {
+			queue.overloadedAt, queue.growthDuration, queue.excess = time.Time{}, 0, 0
+		}
+	}
+}
+
 // isGrowing allows for the gaps between bursts of answers. They are longer while the backlog of a stall drains, whose
 // oldest calls must not be overtaken for so little.
 func (a *admission) isGrowing(queue *waitQueue) bool {
@@ -291,7 +321,9 @@ func (a *admission) isOverloaded(now time.Time, queue *waitQueue) bool {
 // decideCalls returns the calls that have a new verdict. It must be called after the
 // other methods, and periodically while calls wait.
 func (a *admission) decideCalls(now time.Time) (decided []*call) {
+	a.endOverloadsInStall(now)
 	a.refuseLateWrites(now)
+	a.detectLateReads(now)
 	for class := range classCount {
 		a.measureGrowth(now, class)
 		if class == classLargeWrite {
@@ -302,6 +334,7 @@ func (a *admission) decideCalls(now time.Time) (decided []*call) {
 		a.refuseWaiters(now, &a.queues[class])
 	}
 	a.arrivalCost *= math.Exp(-now.Sub(a.decidedAt).Seconds() / arrivalDecayTime.Seconds())
+	a.readRate *= math.Exp(-now.Sub(a.decidedAt).Seconds() / readDecayTime.Seconds())
 	decided, a.decided, a.decidedAt = a.decided, nil, now
 	return decided
 }

@@ -359,3 +359,21 @@ func TestLookupsBelowCapacityAreNotDelayedAtTheirStart(t *testing.T) {
 		}
 	}
 }
+
+func TestStallEndsAnOverload(t *testing.T) {
+	for _, hasQuorum := range []bool{true, false} {
+		m := newQueueModel(1)
+		m.runWrites(5*time.Second, 32_000, 16_000)
+		m.hasQuorum = hasQuorum
+		m.runLoad(time.Second, 0)
+		m.runWrites(1100*time.Millisecond, 500, 0)
+		m.countedFrom = m.now
+		m.takeResults()
+		m.runLoad(4*time.Second, 0)
+		m.hasQuorum = true
+		m.runLoad(3*time.Second, 16_000)
+		if results := m.takeResults(); results.refusalCount != 0 || results.totalAnswerCount < 6*500 {
+			t.Errorf("with hasQuorum %t got %d refusals and %d answers, expected none and at least 3,000", hasQuorum, results.refusalCount, results.totalAnswerCount)
+		}
+	}
+}

@@ -63,14 +63,11 @@ func (a *admission) updateForecast(now time.Time) {
 	}
 }
 
-// hasLateWrite reports whether the oldest small write would be answered after targetLatency, and a new one would not.
-func (a *admission) hasLateWrite(now time.Time) bool {
-	f, queue := &a.forecast, &a.queues[classWrite]
+// hasLateCall reports whether the oldest call of queue would be answered after targetLatency, and a new one would not.
+func (a *admission) hasLateCall(now time.Time, queue *waitQueue) bool {
+	f := &a.forecast
 	waitDuration, latency := queue.getLongestWait(now), f.roundDuration
 	if waitDuration <= minLateWait || f.hasStallBacklog || latency >= targetLatency {
-		return false
-	}
-	if !a.grant.IsSaturated && queue.load.getCost() < a.grant.Limit {
 		return false
 	}
 	// The call may also wait for a whole gap. That counts only once the grant has stopped growing, since a larger one may yet serve all calls.
@@ -84,11 +81,21 @@ func (a *admission) hasLateWrite(now time.Time) bool {
 func (a *admission) refuseLateWrites(now time.Time) {
 	a.updateForecast(now)
 	queue := &a.queues[classWrite]
-	for a.hasLateWrite(now) {
+	for (a.grant.IsSaturated || queue.load.getCost() >= a.grant.Limit) && a.hasLateCall(now, queue) {
 		if a.isGrowing(queue) {
 			queue.overloadedAt = now
 		}
 		a.recordVerdict(queue.waiters.Front().Value.(*call), verdictOverloaded)
+	}
+}
+
+// detectLateReads begins an overload of reads that writes confine to their reserve. That is so small a part of the
+// grant that their queue would reach maxWait before it has grown by a grant. A read takes at least a round of the writes.
+func (a *admission) detectLateReads(now time.Time) {
+	queue := &a.queues[classRead]
+	isStallBacklog := queue.excess < queue.load.getCost()/2
+	if a.areReadsConfined() && a.lacksCapacity(now, classRead) && !isStallBacklog && a.hasLateCall(now, queue) {
+		queue.overloadedAt = now
 	}
 }
 

@@ -1,0 +1,69 @@
+package sdk
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOverloadOfWritesNeitherRefusesNorDelaysModerateReads(t *testing.T) {
+	for _, capacity := range []int{12_000, 45_000} {
+		m := newQueueModel(1)
+		m.readDelay, m.readCost = 2*m.roundTrip, 2
+		m.runWrites(5*time.Second, 2*capacity, capacity)
+		m.takeResults()
+		readRate := capacity / 40
+		m.clients[0].rates[classRead] = readRate
+		m.runLoad(20*time.Second, capacity)
+		if reads := m.getResults(classRead); reads.refusalCount != 0 || reads.totalAnswerCount < 19*readRate || reads.longestLatency > time.Second {
+			t.Errorf("%d reads/s got %d answers in 20s, %d refusals and a latency of %v, expected all, none and at most 1s", readRate, reads.totalAnswerCount, reads.refusalCount, reads.longestLatency)
+		}
+		requireGoodput(t, m, 20*capacity, time.Second, capacity)
+	}
+}
+
+func TestExcessReadsBesideAnOverloadOfWritesAreRefusedInTime(t *testing.T) {
+	for _, readRate := range []int{600, 900, 1200, 3000} {
+		m := newQueueModel(1)
+		m.runWrites(5*time.Second, 24_000, 12_000)
+		m.clients[0].rates[classRead] = readRate
+		for range 100 {
+			m.runLoad(100*time.Millisecond, 12_000)
+			if waitDuration := m.clients[0].admission.queues[classRead].getLongestWait(m.now); waitDuration > 1500*time.Millisecond {
+				t.Fatalf("at %d reads/s one has waited for %v, expected at most 1.5s", readRate, waitDuration)
+			}
+		}
+		if latency := m.getResults(classRead).longestLatency; latency >= 2*time.Second {
+			t.Errorf("%d reads/s had a latency of %v, expected under 2s", readRate, latency)
+		}
+	}
+}
+
+func TestModerateReadsAreServedAfterTheirOwnOverload(t *testing.T) {
+	m := newQueueModel(1)
+	m.clients[0].rates[classRead] = 30_000
+	m.runWrites(5*time.Second, 24_000, 12_000)
+	m.clients[0].rates[classRead] = 400
+	m.runLoad(2*time.Second, 12_000)
+	m.takeResults()
+	m.runLoad(5*time.Second, 12_000)
+	if reads := m.getResults(classRead); reads.refusalCount != 0 || reads.longestLatency > time.Second {
+		t.Errorf("got %d refusals and a latency of %v, expected none and at most 1s", reads.refusalCount, reads.longestLatency)
+	}
+}
+
+func TestStallCausesNoRefusalOfReads(t *testing.T) {
+	for _, hasQuorum := range []bool{true, false} {
+		for _, writeRate := range []int{0, 12_000} {
+			m := newQueueModel(1)
+			m.clients[0].rates[classRead] = 300
+			m.runWrites(2*time.Second, writeRate, 24_000)
+			m.hasQuorum = hasQuorum
+			m.runLoad(4*time.Second, 0)
+			m.hasQuorum = true
+			m.runLoad(10*time.Second, 24_000)
+			if reads := m.getResults(classRead); reads.refusalCount != 0 || reads.totalAnswerCount < 15*300 {
+				t.Errorf("with hasQuorum %t and %d writes/s got %d refusals and %d reads, expected none and 4,500", hasQuorum, writeRate, reads.refusalCount, reads.totalAnswerCount)
+			}
+		}
+	}
+}
