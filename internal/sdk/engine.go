@@ -56,6 +56,8 @@ type Engine struct {
 	submissions    submissionTable
 	readiness      readinessTracker
 	epoch          atomic.Pointer[epoch]
+	// warnedAt holds when each party's invalid response was last logged. The goroutine of that party's connection owns it.
+	warnedAt [protocol.PartyCount]time.Time
 
 	// ctx ends at Close.
 	ctx     context.Context

@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -19,6 +20,8 @@ const (
 	busyPingInterval = 25 * time.Millisecond
 	// Among many clients, a client whose calls do not wait for credits pings once in pingGapCount envelope gaps.
 	pingGapCount = 5
+	// responseWarningInterval bounds the rate at which a faulty party causes log lines.
+	responseWarningInterval = 10 * time.Second
 )
 
 // submissionTable holds the submissions in flight.
@@ -87,15 +90,29 @@ func (e *Engine) serveConnection(current *epoch, id protocol.PartyID, conn *tran
 			return
 		}
 		e.metrics.receivedBytes.Add(float64(len(frame)))
-		response := new(wire.ClientResponse)
-		if transport.Unmarshal(frame, response) != nil || e.handleResponse(current, id, response) != nil {
+		if err := e.handleResponse(current, id, frame); err != nil {
+			e.reportInvalidResponse(id, err)
 			return
 		}
 	}
 }
 
+// reportInvalidResponse logs cause, and keeps it for the error of a later timeout.
+func (e *Engine) reportInvalidResponse(id protocol.PartyID, cause error) {
+	now := time.Now()
+	e.submissions.lastFailure.Store(&failureRecord{fmt.Sprintf("%s sent an invalid response: %.200q", id, cause), now})
+	if warnedAt := &e.warnedAt[id-1]; now.Sub(*warnedAt) >= responseWarningInterval {
+		*warnedAt = now
+		e.config.Logger.Warn("closing the connection after an invalid response", "party", id, "error", cause)
+	}
+}
+
 // handleResponse fails if the party is faulty.
-func (e *Engine) handleResponse(current *epoch, id protocol.PartyID, response *wire.ClientResponse) error {
+func (e *Engine) handleResponse(current *epoch, id protocol.PartyID, frame []byte) error {
+	response := new(wire.ClientResponse)
+	if err := transport.Unmarshal(frame, response); err != nil {
+		return fmt.Errorf("decode a frame of %d bytes: %w", len(frame), err)
+	}
 	now := time.Now()
 	current.connections.recordResponse(now, id)
 	switch body := response.Body.(type) {
