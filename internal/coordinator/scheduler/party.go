@@ -21,6 +21,8 @@ const (
 	minExclusion = 15 * time.Second
 	// A late party is also avoided for lateEjectionFactor times the age of its result, and so until it would stall again.
 	lateEjectionFactor = 3
+	// The lag of a party that gets no sessions is outdated maxLagAge after its last sample.
+	maxLagAge = time.Second
 )
 
 // FaultKind is the value of a metric label.
@@ -68,11 +70,21 @@ type party struct {
 	// so that a party that returns from a penalty can delay only a few tasks.
 	credit        int
 	lastSessionID uint64
-	// lag is the age of a job at its result.
+	// lag is the age of a job at its result. sampledAt is the time of its latest sample.
 	lag                 health.Estimator
+	sampledAt           time.Time
+	isLagOutdated       bool
 	ejection, exclusion health.Ejection
 	// unavailableAt is the first inspection that found the party unavailable, or zero.
 	unavailableAt time.Time
+}
+
+func (p *party) addLagSample(now time.Time, age time.Duration) {
+	if p.isLagOutdated {
+		p.lag = health.Estimator{}
+	}
+	p.lag.AddSample(age)
+	p.sampledAt, p.isLagOutdated = now, false
 }
 
 // findDeepestPool returns nil unless a pool can spend nonceCount nonces on one job.
@@ -189,7 +201,7 @@ func (s *Scheduler) inspectParties(now time.Time) {
 	for i := range lags {
 		lags[i] = health.InfiniteLatency
 		if usable.Contains(protocol.PartyID(i + 1)) {
-			lags[i] = max(s.parties[i].lag.GetMean(), oldestAges[i])
+			lags[i] = max(s.getCurrentLag(now, &s.parties[i]), oldestAges[i])
 		}
 	}
 	slack := max(slackMargin+health.SelectQuorumLatency(lags)*3/2, minSlack)
@@ -218,6 +230,18 @@ func (s *Scheduler) inspectParties(now time.Time) {
 	}
 	preferred := s.removePenalized(now, usable, func(p *party) *health.Ejection { return &p.ejection })
 	s.inspectedAt, s.assessment = now, assessment{slack, usable, preferred, failed, failing}
+}
+
+// getCurrentLag returns 0 for a party that the sessions pass over, until its next sample. Beside two faulty parties,
+// an honest one is the fifth fastest even then, and its past delay would postpone every hedge.
+func (s *Scheduler) getCurrentLag(now time.Time, p *party) time.Duration {
+	if now.Sub(p.sampledAt) > maxLagAge && s.lastSessionID-p.lastSessionID > protocol.PartyCount {
+		p.isLagOutdated = true
+	}
+	if p.isLagOutdated {
+		return 0
+	}
+	return p.lag.GetMean()
 }
 
 // findOldestAges returns the age of each party's oldest unanswered job. It forgets

@@ -152,7 +152,7 @@ func (s *Scheduler) HandleResult(now time.Time, id protocol.PartyID, sessionID u
 	if age := session.getAge(now); age > 0 && !isRefusal {
 		// The estimate follows a growing queue, but not the results that collect during a pause.
 		if age <= 2*s.assessment.slack {
-			s.getParty(id).lag.AddSample(age)
+			s.getParty(id).addLagSample(now, age)
 		}
 		if age > s.assessment.slack && !s.assessment.usable.Contains(id) {
 			s.getParty(id).ejection.Eject(now, max(lateEjectionFactor*age, minEjection))

@@ -438,3 +438,19 @@ func TestRefusalBeforeTheOutcomeIsAFaultOnlyIfOthersDoTheTask(t *testing.T) {
 		}
 	}
 }
+
+func TestOutdatedLagOfAnAvoidedPartyDelaysNoHedge(t *testing.T) {
+	m := newModel(t)
+	for id := range m.behaviors {
+		m.behaviors[id].delay = 700 * time.Millisecond
+	}
+	m.runLoad(2 * time.Second)
+	m.requireCompletion(time.Second)
+	m.behaviors = [protocol.PartyCount + 1]behavior{}
+	m.getParty(3).ejection.Eject(m.now, time.Minute)
+	m.ReportFault(m.now, 7, FaultInvalidShare)
+	m.runLoad(2 * time.Second)
+	m.behaviors[5].delay, m.maxLatency = never, 0
+	m.runLoad(time.Second)
+	m.requireCompletion(200 * time.Millisecond)
+}
