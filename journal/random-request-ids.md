@@ -5,7 +5,7 @@ It excused an ID only if a part had irregular letter case, and most short parts 
 
 No rule is exact: `zahlung-` is a prefix, and a possible Nano ID of eight characters. So we looked for a rule whose error falls with the ID's length.
 
-## The rule
+## The first rule
 
 A text costs the bits that describe it as words, numbers and separators. It is a template if that saves enough against 6 bits a character, or 5 for one letter case without separators.
 A code can give short descriptions to only few texts, so each further bit about halves the share of random tokens that pass for templates.
@@ -59,3 +59,16 @@ For the same reason a counter in base 36 still has 22 refusals in its first 30 m
 
 The rule finds `AirBnbPayOut-` and `HRPayroll-`. It misses prefixes that the old one found, if they have rare words or codes, such as `auszahlung-`, `SAP-F110-` and `stripe-po-`. `de5420b3` found none on the gateway's routes.
 A UUID still takes 0.2 µs. A Nano ID that ends in a separator takes 4 µs, and the worst ID that we built 69 µs.
+
+## The rule that we kept
+
+A tester showed that the first rule [signed disabled rows, totals and `booking-nan`](bugs/random-rule-signs-disabled-rows.md), which the release refuses. So comment marks, labels and markers have the earlier rule again.
+The description length now judges only a last separator, which caused nearly all chance refusals. An ID of under 16 characters must pass both rules, because a short prefix of rare words looks random.
+We kept two rules instead of tuning the costs again: a refusal leaves an ID unused, and a wrong signature loses a debt.
+
+| Generator, 10 million IDs each | Refusals in a million |
+|---|--:|
+| base64url, 8, 11 and 12 characters | 11,432, 601 and 379, as before |
+| 12 after `payout-`, and 16 of either alphabet | 0 |
+| 21, alone and after `po:` | 0.1 and 1.6 |
+| base 36 of 24, base 32 of 26, and base 62 of 27 characters | 0.5, 0.4 and 0 |

@@ -8,8 +8,9 @@ Status: fixed. Rank 2.
 
 **Cause.** An ID counted as random only if one of its parts had irregular letter case.
 
-**Fix.** An ID counts as random unless it has a [short description as words and numbers](../random-request-ids.md). That file has the rates that remain, also for counters in base 36, which no rule can tell from a marker.
+**Fix.** From 16 characters on, an ID that ends in a separator counts as random unless it has a [short description as words and numbers](../random-request-ids.md#the-rule-that-we-kept). That file has the rates that remain.
+Shorter IDs and counters in base 36 keep their objections, because texts such as `zahlung-` and `payout-nan` are both a possible ID and a missing value.
 
-**Cost.** Of 169 sample prefixes and markers, the check finds 147 instead of 162.
+**Cost.** The check can miss a long prefix of rare words. The first version [missed much more](random-rule-signs-disabled-rows.md).
 
 **Test.** `TestRandomIDThatEndsLikeAMissingValueHasNoObjection` and `TestPrefixWithoutItsNumberIsNoID`.

@@ -60,14 +60,12 @@ func mayContainMarker(id string) bool {
 // gets the same ID, so a later debt with equal fields counts as a retry, and is never paid.
 func CheckMissingID(id string) error {
 	isFiller := len(id) >= len("XXX") && strings.Trim(id, "0Xx{-}") == ""
-	// PHP, Ruby and the shell format a missing value as nothing, which leaves only the prefix.
-	isBarePrefix := strings.TrimRight(id, "-_:/") != id && !isInRandomToken(id, len(id)-1, len(id))
 	switch {
 	case isFiller, account.IsPlaceholder(id):
 		return newChangedIDError(id, "marks a missing value")
-	case isBarePrefix:
+	case isBarePrefix(id):
 		return newChangedIDError(id, "ends with a separator, so its number is missing")
-	case strings.Contains(id, nilUUID), mayContainMarker(id) && (missingPartSyntax().MatchString(id) || matchesOutsideRandomToken(shortMarkerSyntax(), id)):
+	case strings.Contains(id, nilUUID), mayContainMarker(id) && (missingPartSyntax().MatchString(id) || shortMarkerSyntax().MatchString(id) && !isRandomToken(id)):
 		return newChangedIDError(id, "contains a program's marker of a missing value")
 	}
 	return nil

@@ -2,21 +2,22 @@ package lint
 
 import (
 	"math"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
+	"unicode"
 )
 
-// This file tells a template, which a person has written, from a random token. The cost of a text is the number of bits that
+// This file tells a prefix, which a person has written as a template, from a random token that ends in a separator. The cost of a text is the number of bits that
 // describe it as words, numbers and separators. A template costs far fewer bits than a random token of its length has, and
 // few random tokens can. journal/random-request-ids.md has the measured rates.
 const (
 	// A text of maxShortLength is no random token, since those would repeat within about 300,000 IDs.
 	maxShortLength = 6
-	// maxTokenLength is that of a request ID. With maxMatchCount it bounds the time for a text.
+	// maxTokenLength is that of a request ID, and bounds the time for a text.
 	maxTokenLength = 128
-	maxMatchCount  = 4
+	// Below minDecisiveLength, a prefix of rare words costs as many bits as a random token.
+	minDecisiveLength = 16
 
 	// These are the costs of a separator, of a word's letter case and length, and of what templates seldom have.
 	separatorBits = 1
@@ -38,13 +39,12 @@ const (
 	tokenAlphabet = digits + lowerLetters + upperLetters + tokenSeparators
 )
 
-// templateWords are usual in the prefix of an ID, or are markers of a missing value. Each may have a plural s,
-// and may be capitalized or in upper case.
+// templateWords are usual in the prefix of an ID. Each may have a plural s, and may be capitalized or in upper case.
 var templateWords = strings.Fields(`pay payout payment payroll payable out run id ref inv invoice order bill batch transfer transaction txn
 	refund withdrawal withdraw settlement disbursement remittance reimbursement commission royalty royalties dividend expense
 	salary wage earning bonus claim deposit credit cash back charge fee rent loan sepa ach wire bank account vendor merchant
 	seller supplier customer client partner tenant user request daily weekly monthly eur usd gbp prod
-	total PayOut payOut PayRun payRun nan NaN NaT nil none null undefined`)
+	total PayOut payOut PayRun payRun`)
 
 // letterFrequencies has the occurrences of a to z in 1,000 letters of English text.
 var letterFrequencies = [26]float64{82, 15, 28, 43, 127, 22, 20, 61, 70, 2, 8, 40, 24, 67, 75, 19, 1, 60, 63, 91, 28, 10, 24, 2, 20, 1}
@@ -55,25 +55,24 @@ var codeKinds = []struct {
 	partBits, characterBits float64
 }{{digits, 3, 3.32}, {digits + "abcdef", 4, 4}, {digits + lowerLetters, 8, 5.17}, {digits + upperLetters, 8, 5.17}}
 
-// matchesOutsideRandomToken is syntax.MatchString without the matches that a random token has by chance.
-func matchesOutsideRandomToken(syntax *regexp.Regexp, text string) bool {
-	const delimiters = ":.=|"
-	return slices.ContainsFunc(syntax.FindAllStringIndex(text, maxMatchCount), func(match []int) bool {
-		start := match[0] + measurePrefix(text[match[0]:match[1]], delimiters)
-		return !isInRandomToken(text, start, start+len(strings.TrimRight(text[start:match[1]], delimiters)))
-	})
-}
-
-// isInRandomToken reports whether text[start:end] can be part of a random token. Such a token starts the text, or follows
-// a separator or a first word of templateWords. It ends before the first character outside tokenAlphabet.
-func isInRandomToken(text string, start, end int) bool {
-	runStart, runEnd := len(strings.TrimRight(text[:start], tokenAlphabet)), start+measurePrefix(text[start:], tokenAlphabet)
-	if runEnd < end || runEnd-runStart > maxTokenLength {
+// isBarePrefix reports whether id ends in a separator, and not by chance. PHP, Ruby and the shell format a missing value as nothing,
+// which leaves only the prefix. A signature for it loses a debt, so a short ID must also have the letter case of a random token.
+func isBarePrefix(id string) bool {
+	if strings.TrimRight(id, "-_:/") == id {
 		return false
 	}
-	run := text[runStart:runEnd]
+	hasRandomCase := isRandomToken(id) || hasIrregularPart(id) && strings.ContainsFunc(id, unicode.IsDigit)
+	return !endsInRandomToken(id) || len(id) < minDecisiveLength && !hasRandomCase
+}
+
+// endsInRandomToken looks for a token that starts the text, or follows a separator or a first word of templateWords.
+func endsInRandomToken(text string) bool {
+	run := text[len(strings.TrimRight(text, tokenAlphabet)):]
+	if len(run) > maxTokenLength {
+		return false
+	}
 	costs := computeSuffixCosts(run)
-	for i := 0; i <= start-runStart && len(run)-i > maxShortLength; i++ {
+	for i := 0; len(run)-i > maxShortLength; i++ {
 		if i > 0 && !isTokenSeparator(run[i-1]) && !slices.Contains(listSpellings()[run[0]], run[:i]) {
 			continue
 		}
@@ -156,11 +155,6 @@ func isUsualBoundary(previous byte, rest string) bool {
 		return isTokenSeparator(previous) != isTokenSeparator(rest[0])
 	}
 	return measureWord(rest) >= minWordLength && isUpper(rest[0]) && !isUpper(rest[1])
-}
-
-// measurePrefix returns the number of leading bytes of text that are in alphabet.
-func measurePrefix(text, alphabet string) int {
-	return len(text) - len(strings.TrimLeft(text, alphabet))
 }
 
 // measureWord returns the length of the longest prefix of text that is in lower case, in upper case or capitalized, up to maxWordLength.

@@ -7,6 +7,13 @@ import (
 	"unicode"
 )
 
+// wordPattern matches a capitalized word of at least three letters, with the consonant clusters that are usual in English.
+const (
+	onsetPattern = `([BCDFGHJKLMNPRSTVWZ]|[BCFGPS]l|[BCDFGPT]r|[CSTW]h|S[cptw]r?)`
+	codaPattern  = `([bdfgklmnprstvxy]|[lnr][cdfgkmnst]|ck|[cs][ht]|ll|ss|ff)`
+	wordPattern  = `(` + onsetPattern + `[aeiou]{1,2}|[AEIOU][aeiou]|[AEIOU]` + codaPattern + `[aeiou])` + codaPattern + `([lmrv]?[aeiou]` + codaPattern + `)*[es]?`
+)
+
 var (
 	// errorValueSyntax covers the translations of values such as #N/A and #REF!.
 	errorValueSyntax = compileLazily(`^(#[¡¿]?[\p{Lu}/0_]+[!?]|#N/[ABD]|#NV|#Н/Д|#{3,}|Err:\d{3})$`)
@@ -29,7 +36,14 @@ var (
 	missingPartSyntax = compileLazily(`(^|[^\pL\d])([Nn]ull|NULL|[Nn]one|NONE|false|False|FALSE|(?i:undefined|notprovided))($|[^\pL\d])|<NA>|\\N\b|\[object Object\]|\(blank\)|#[¡¿]?[\p{Lu}/0_]+[!?]|#N/A|\bErr:\d{3}`)
 	// shortMarkerSyntax matches the markers that random text has too often. A word after one makes it a name, such as nan-bakery.
 	shortMarkerSyntax = compileLazily(`(^|[^\pL\d])((nan|nil)($|[^\pL\d_ -]|[_ -]([^a-z]|[a-z]{0,3}($|[^a-z])))|(NaN|NaT)($|[^\pL\d])|NAN$)|[a-z\d](None|NULL)$|[A-Za-z\d](null|undefined)$`)
-	lostWordSyntax    = compileLazily(`(^|\s)\?{3,}(\s|$)`)
+	// base64Syntax matches at least 60 bits in either alphabet.
+	base64Syntax = compileLazily(`^[\w+/-]{10,}=*$`)
+	// regularPartSyntax matches a part of an ID that is a word, a number, camelCase, or a code in one letter case.
+	regularPartSyntax = compileLazily(`^(([A-Z]?[a-z]{3,})([A-Z][a-z]{3,}|NULL|NaN|NaT)*\d*|\d+None|\d*(NaN|NaT)|[A-Z\d]+(null|undefined)|[A-Z\d]+|[a-z\d]+|[A-Z][a-z]+)$`)
+	// shortWordsSyntax matches camelCase with words that are too short for regularPartSyntax, such as eBayPayOut. Random text has
+	// such letter case too, so each word must be pronounceable.
+	shortWordsSyntax = compileLazily(`^([a-z]|my|[ei]?[A-Z]{2,4}|` + strings.ToLower(wordPattern) + `)?` + wordPattern + `((To|2)?` + wordPattern + `)+(ID|Id|No|\d*)$`)
+	lostWordSyntax   = compileLazily(`(^|\s)\?{3,}(\s|$)`)
 )
 
 // maxShortNumberLength covers the reformatted IDs with only hyphens, such as 18-Jan-27 and 1E-05.
@@ -68,6 +82,17 @@ func isNullMarker(field, value string) bool {
 	return !isName && !isTyped
 }
 
+// isRandomToken exempts base64, which starts with "--" or contains "_NaN" by chance.
+func isRandomToken(text string) bool {
+	return base64Syntax().MatchString(text) && hasIrregularPart(text)
+}
+
+func hasIrregularPart(text string) bool {
+	return slices.ContainsFunc(splitParts(text), func(part string) bool {
+		return !regularPartSyntax().MatchString(part) && !shortWordsSyntax().MatchString(part)
+	})
+}
+
 // IsTotalsLabel is true for "Total", "TOTAL_EUR" and "key-0 Total", but not for "total-1" or "payout:total-wine:7".
 func IsTotalsLabel(text string) bool {
 	return (strings.ContainsAny(text, " :(") || !strings.ContainsFunc(text, unicode.IsDigit)) && totalsLabelSyntax().MatchString(text)
@@ -85,9 +110,9 @@ func CheckRequestID(id string) error {
 	mayBeComment := strings.ContainsAny(id[:1], "#/-<;%!*~>") || strings.Contains(id, " ")
 	mayBeReformatted := len(id) <= maxShortNumberLength || strings.ContainsAny(id, ".,' $%+")
 	switch {
-	case mayBeComment && matchesOutsideRandomToken(commentSyntax(), id) && !IsOrderNumber(id):
+	case mayBeComment && commentSyntax().MatchString(id) && !isRandomToken(id) && !IsOrderNumber(id):
 		return fmt.Errorf("%q looks like a comment, but a payout file has none; delete the row if it is not to be paid", id)
-	case IsTotalsLabel(id) && matchesOutsideRandomToken(totalsLabelSyntax(), id):
+	case IsTotalsLabel(id) && !isRandomToken(id):
 		return fmt.Errorf("%q looks like the label of a totals row; delete the row, and state the totals with --expect-total", id)
 	case mayBeReformatted && reformattedSyntax().MatchString(id):
 		cause = "looks like a number or a date that a program has reformatted"
@@ -105,7 +130,7 @@ func newChangedIDError(id, cause string) error {
 
 // CheckFirstCell refuses a row that a comment marker has disabled, whichever column comes first.
 func CheckFirstCell(cell string) error {
-	if matchesOutsideRandomToken(lineCommentSyntax(), cell) && !IsOrderNumber(cell) {
+	if lineCommentSyntax().MatchString(cell) && !IsOrderNumber(cell) && !isRandomToken(cell) {
 		return fmt.Errorf("row starts with %.40q, which looks like a comment; delete the row if it is not to be paid", cell)
 	}
 	return nil
