@@ -115,3 +115,7 @@ The simple cases alternated too, on one idle machine with 32 cores and AVX2. Onl
 | the same, CPU time for a payout in µs | 898; 772; 726 | 799; 703; 738 |
 | `stall-in-every-role` on the reference network, worst window in ms | 388; 358; 373 | 351; 331; 396 |
 | `slow-disks-100ms`, worst window in ms | 675; 662; 675 | 675; 675; 675 |
+
+## After the scheduler's limits were restored
+
+The gap's curve, the slack, the hedge budget, the cap on grants and the refusal of late calls were then changed in the models alone. The question for separate machines: did that cost latency or throughput with 400 clients?
