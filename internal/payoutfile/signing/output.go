@@ -182,6 +182,20 @@ func (f *receiptFile) findOldLine(row *payoutfile.Row) (lineRange, error) {
 	return f.oldLines[first.Offset], nil
 }
 
+// findOldReceipt returns nil if the old file has no receipt of requestID. It is safe for concurrent use.
+func (f *receiptFile) findOldReceipt(requestID string) (*receipt.Receipt, error) {
+	row, err := f.rows.FindRow(requestID)
+	if err != nil || row == nil || f.oldLines[row.Offset] == (lineRange{}) {
+		return nil, err
+	}
+	line, err := f.readOldLine(f.oldLines[row.Offset])
+	if err != nil {
+		return nil, err
+	}
+	old := new(receipt.Receipt)
+	return old, old.UnmarshalJSON(line)
+}
+
 // readOldLine is safe for concurrent use.
 func (f *receiptFile) readOldLine(old lineRange) ([]byte, error) {
 	line := make([]byte, old.length)

@@ -64,7 +64,7 @@ func (r *signingRun) checkRow(ctx context.Context, row *batchRow, payout *receip
 		reason = fmt.Errorf("%w, so no bank may pay the row, and it was not sent", dateErr)
 	}
 	if payout.Replaces != "" {
-		first, err := r.options.Signer.GetReceipt(ctx, payout.Replaces)
+		first, err := r.findFirstPayout(ctx, payout.Replaces)
 		if problem := client.AsError(err); err != nil && (problem.IsRetryable() || problem.Code == client.CodeUnauthenticated) {
 			return err
 		}
@@ -114,6 +114,22 @@ func (r *signingRun) checkRow(ctx context.Context, row *batchRow, payout *receip
 	}
 	row.isChecked = true
 	return nil
+}
+
+// findFirstPayout takes the receipt of an archived payout from the output of an earlier run, or from its withheld receipts.
+func (r *signingRun) findFirstPayout(ctx context.Context, requestID string) (*receipt.Receipt, error) {
+	first, lookupErr := r.options.Signer.GetReceipt(ctx, requestID)
+	if lookupErr == nil || client.AsError(lookupErr).Code != client.CodeArchived || r.output == nil {
+		return first, lookupErr
+	}
+	saved, err := r.output.findOldReceipt(requestID)
+	if saved = cmp.Or(saved, r.withheld[requestID]); err != nil || saved == nil || r.output.verifyReceipts([]*receipt.Receipt{saved})[0] != nil {
+		return nil, errors.Join(fmt.Errorf("%w; run the command again once the output has the receipt of that payout", lookupErr), err)
+	}
+	// A lookup has no instruction either.
+	first = new(*saved)
+	first.Instruction, first.InstructionSalt = nil, nil
+	return first, nil
 }
 
 // getReplacedError returns nil only if each replacement's receipt has the field replaced.

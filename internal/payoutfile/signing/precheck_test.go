@@ -253,6 +253,20 @@ func TestLoggedReplacementOfAnArchivedPayoutCountsAsSigned(t *testing.T) {
 	assert.RequireNoError(t, f.signFile(signer))
 }
 
+func TestOutputSuppliesAnArchivedFirstPayout(t *testing.T) {
+	// The lookup of the first row identifies the log.
+	f, signer := newFixture(t, 0), newSignerWithLog(t, formatFile("replaces", "", ""))
+	signer.archivedID = "b"
+	f.writeFile(f.InputPath, formatFile("replaces", "", "", "b"))
+	checkOutcome(t, f.signFile(signer), Outcome{SignedCount: 2, RefusedCount: 1})
+	assert.RequireNoError(t, f.signFile(signer))
+	f.checkReceiptIDs("a b c")
+
+	// The saved receipt gets the checks of a fetched one.
+	f.writeFile(f.InputPath, formatFile("replaces", "", "", "b")+"d,k,1,EUR,Other,,b\n")
+	assert.CheckErrorText(t, f.signFile(signer), "may belong to another debt")
+}
+
 func TestArchivedRowsNeedOnlyThePolicy(t *testing.T) {
 	f, archived := newFixture(t, 0), &mockSigner{lookupCode: client.CodeArchived}
 	f.writeFile(f.InputPath, formatFile("pay_by", "2020-01-01"))
