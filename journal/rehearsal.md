@@ -205,3 +205,32 @@ The first had only eleven gateways, because one machine started its gateway afte
 
 The two evenings above had only pauses and kills. The question for separate machines: does the new flow control keep the promises on the reference network under the faults of the earlier evenings,
 with a liar, changing pairs, real power losses and the history checker? A power loss needs a machine of its own.
+
+`f9892943` ran for 1,120 s at 12,000 single calls a second, through two gateways with TLS, on 2,000 keys and with block version 6. The parties had four cores, 100 Mbit/s, an RTT of 30 ms, 0.1% loss and an MTU of 9,000. There were 500 monitors, but no refresh, wipe or archive.
+Party 4 stayed behind its proxy. Each of five blocks of 220 s had these faults:
+
+- The leader and its successor paused for 15 s, and were later killed for 10 s.
+- A pair paused for 15 s, and another from 4 s after its return.
+- Random pairs paused for 0.3 to 1 s, 0.12 s apart, for 24 s.
+- Party 4 lied for 25 s, with three other behaviours each time, and the leader paused for 15 s.
+- Two parties lost power for about 10 s, and dropped their unsynced writes. In the last block all seven did, for 5 s.
+
+**The history checker found no violation** in 13,425,455 receipts and the six honest parties' whole logs. **The latency promise was missed.** The p50 was 313 ms and the p99 2.3 s.
+
+| Seconds | Fault | Highest p99 of a second | Refused |
+|---|---|--:|--:|
+| 349 to 370 | random pairs | 3.0 s | 1,115, by the gateways' own admission |
+| 689 to 696 | the leader and its successor paused | 3.8 s | 0 |
+| 788 to 804, and 1,009 to 1,017 | random pairs | 2.9 and 2.6 s | 0 |
+| 1,079 to 1,099 | all parties lost power, which no promise covers | 7.2 s | 0 |
+
+In the first row, four parties' hosts withheld 43 to 64% of their CPU time, and a gateway's 52%. Our sampler of the steal time ended with each power loss, so the other rows have no such figure for most parties, and their cause is not established.
+
+To look for a regression, `de5420b3` and `518018eb` then alternated on the same machines, with only the random pairs and one SDK client. The parties' mean steal times were 0 to 46%. No call was missed.
+
+| | de5420b3 | 518018eb |
+|---|---|---|
+| p50, ms | 435, 265, 265 | 629, 257, 292 |
+| worst window, ms | 1,177, 974, 709 | 1,465, 955, 909 |
+
+So the new code is no better here, and was slower in two of three pairs. A first attempt sent HTTP/1.1 calls to a gateway on the generator's machine. That generator sent up to 7.7 s late in five of six runs, with either build, so those runs show nothing.

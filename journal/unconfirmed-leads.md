@@ -41,8 +41,8 @@ After the release `de5420b3`, models listed what they had only read in the code,
 | connections | The epochs lane and the connections that wait for an epoch have no limit. | Reproduced, and [fixed](bugs/protocol-status-connections-stop-replicas.md). |
 | connections | Anybody can hold the handshake slots, or evict a reader. | Read. The address with the most connections loses its own. Many addresses are a flood of the network. |
 | unpaid work | A submitter ignores its grant. | Reproduced, and [fixed](bugs/ignored-grants-stall-the-log.md). |
-| unpaid work | Jobs that only read use no credit. | It slows other calls, and halted nothing. On the packet emulator, 30 connections to each party repeated reads of 256 kB. A quiet caller's median rose from 0.13 to 0.88 s and its slowest call took 1.7 s, without a failure. Three cores reached only 52 of 100 Mbit/s; 24 of 30 Mbit/s gave 1.2 s. Each is one run. |
-| unpaid work | A match question about an archived size, and a notice of a closed pool, use no credit. | Read. One search runs at a time. A notice costs the client one scan of its open sessions, on that party's own goroutine. |
+| unpaid work | Jobs that only read use no credit. | [Fixed.](bugs/reads-have-no-rate.md) Before that, it slowed other calls, and halted nothing. On the packet emulator, 30 connections to each party repeated reads of 256 kB. A quiet caller's median rose from 0.13 to 0.88 s and its slowest call took 1.7 s, without a failure. Three cores reached only 52 of 100 Mbit/s; 24 of 30 Mbit/s gave 1.2 s. Each is one run. |
+| unpaid work | A match question about an archived size, and a notice of a closed pool, use no credit. | One search runs at a time, by reading. The notices are [fixed](bugs/closed-pool-notices-unbounded.md). |
 | operators | A proposal for inactive rules ends with an unknown outcome. | [Fixed.](bugs/operator-old-parties-unknown-outcome.md) |
 | operators | `setup join` refuses a genesis file of the same epoch. | [Fixed.](bugs/operator-same-epoch-genesis-refused.md) |
 | operators | One paused party ages the blocks of all in `status`. | [Fixed.](bugs/operator-paused-party-ages-all-blocks.md) |
@@ -64,6 +64,12 @@ After the release `de5420b3`, models listed what they had only read in the code,
 | operators | Lost objects delay an archive's repairs, and a move deletes its credentials. | Fixed, [the first](bugs/archive-lost-objects-delay-repairs.md) and [the second](bugs/runbook-move-deletes-credentials.md). |
 | operators | `store check` only warns about objects that gave no answer, and a missing list of IDs counts as a gap in the entries. | No wrong answer, read. The warning counts the unchecked objects, and the list is written again from its segment's entries. |
 | operators | A restored backup once logged false damage of `log/kept`. `CustodyCeremonyStalled` may fire during a healthy refresh of 100,000 keys. | **Not tried.** The alert fires if any ceremony is open for 15 minutes, whatever the progress. |
+| gateway | A replacement's checks are skipped while its first payout is in flight or archived. | [Fixed](bugs/gateway-replacement-unchecked-in-flight.md) if a party or the call has the first payout. Otherwise only the bank can check it. |
+| gateway | Expired approvals displace a valid one, and a repeated field is accepted. | Fixed, [the first](bugs/gateway-expired-approvals-displace-service.md) and [the second](bugs/gateway-repeated-approvals-field.md). |
+| gateway | A proxy changes the path of an ID with slashes. | Reproduced behind nginx, and [fixed](bugs/leads-typescript-dot-ids.md). |
+| gateway | A revocation aborts an ordered lookup. | [No wrong answer](bugs/revocation-aborts-ordered-lookup.md), read. |
+| bank | The guide keeps no batch lines, and the PostgreSQL example loses its IDs in a restore. | Fixed, [the first](bugs/bank-guide-keeps-no-batch-lines.md) and [the second](bugs/clients-postgres-restore-pays-twice.md). |
+| keys | A faulty leader moves block time by a ceremony's timeout. | [Fixed](bugs/leader-uses-up-answer-timeout.md) in version 6. |
 | tests | The rolling upgrade and the rejoin failed, and a replica vanished. | [See below.](#failures-whose-errors-were-lost) |
 
 ## The panics in `Apply`

@@ -15,4 +15,6 @@ three runs had none either, two of them with that seed. Their worst windows were
 **Why it is open.** The leader timeout is not the remainder. In 16 simulated seeds with the same pauses, the mean p99 was 1,853 ms, and 1,810 ms with a margin of 10 s, which ends no term. Six and four of them reached 2 s.
 Fewer than five hosts run for 77% of the time, and no timeout shortens the wait for them.
 
+**An evening with the reference faults** [missed 2 s in four intervals](../rehearsal.md#the-reference-faults-with-the-new-flow-control). Only the first is known to have had starved hosts.
+
 **Test.** `TestHostsThatStopForASecondKeepPromisedLatency` is an expected failure in the simulation.

@@ -24,3 +24,5 @@ A second model later ran the whole load of 3,000 requests/s three times on 18 id
 | 600 | 40 | 40 |
 
 So the budget costs nothing in the slowest rounds, which wait for ordering. Two or three times the burst for unavailable parties changed no figure. Free hedges for silent parties had [lost before](../stalling-signer.md#hedges).
+
+**A later check** at `4d226d08`, by another model and at a lower rate, had worst windows of 2.42, 1.94, 2.30 and 2.49 s. Without calls to `/v1/payouts` it had 1.18 s.
