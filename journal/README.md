@@ -50,7 +50,8 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [The SDK as coordinator](sdk-coordinator.md)
 - [Limiting hedges](hedge-rate.md)
 - [A party measures only its own queue, and hedges have a budget](stalling-signer.md)
-- [A client refuses the calls that would be late](deadline-refusal.md)
+- [A client refused the calls that would be late, which was removed](deadline-refusal.md)
+- [Gateways of de5420b3 with batches of 16 KiB messages](released-gateways-with-large-batches.md)
 - [The envelope gap follows spare CPU time](envelope-gap.md)
 - [Bytes of the signing protocol](compact-results.md)
 - [Checkpoint signatures, and parsing them ourselves](checkpoint-signatures.md)

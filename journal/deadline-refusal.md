@@ -1,4 +1,6 @@
-# A client refuses the calls that would be late
+# A client refused the calls that would be late
+
+This rule came with 521b5356, and **was removed**: it [refused calls after faults](bugs/deadline-refuses-after-faults.md), and had shown its gain only in the queue model.
 
 ## Problem
 

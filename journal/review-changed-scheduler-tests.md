@@ -1,6 +1,6 @@
 # Limits that the shorter envelope gap had loosened
 
-The work on [the envelope gap](envelope-gap.md), on [hedges](stalling-signer.md) and on large calls loosened four limits of de5420b3. A model restored them and changed the product. No second model has judged this yet.
+The work on [the envelope gap](envelope-gap.md), on [hedges](stalling-signer.md) and on large calls loosened four limits of de5420b3. A model restored them and changed the product. A second model [judged the result](#second-review).
 
 ## Restored
 
@@ -24,3 +24,19 @@ A smaller share for hedges alone did not bound their number. With 1/24, four see
 
 The first drafts of the last two tests took the client for idle after those 2 s, as the earlier name said, and failed. It still has 400 requests in flight, and the party reports saturation for 0.9 s more.
 So the first test counts those requests, and the second starts 1 s later.
+
+## Second review
+
+A model that had written none of this compared the tests with those of de5420b3, and planted faults.
+
+| Verdict | What followed |
+|---|---|
+| The limits of 94, 214 and 67.5 ms equal the earlier ones, but miss a `minSlack` of 60 ms and an `overdueSlackFactor` of 6. | `TestHedgeOfASoleLateJobStartsOnTime` fails with each. |
+| The limit of 5% hedges is as strict. | |
+| The limit of 74 ms does not test hedging: the figure is the same without hedges. | The same test requires at least 3% hedges, and the new one their time. No test shows that hedges shorten the latency of starved parties. |
+| The tests of a backlog are **weaker**. "No hedges" became 5%, and 94 ms became 284 ms in debt. The assertion on `lacksCapacity` was dropped, which the table above omitted. | They stay so. The budget allows both figures by design. |
+| No test of the queue model bounds the envelopes of an idle party, which gets 1,200 a second. `window_test.go` catches a shorter idle gap. | It stays so. That load has only 1,200 calls a second, so a bound could not fail. |
+| The largest batch is no longer admitted whole, by design. | |
+| A `guardShare` of 1 passes all tests. | `TestGuardSessionsTakeAtMostFivePercentOfTheFirstOnes` fails with it. |
+| A `minLateWait` of 100 ms passes all tests. | That [rule was removed](deadline-refusal.md). |
+| A three times longer overload passes all tests. | `TestRefusalsBeginAndEndSoonAfterAnOverloadDoes` fails if an overload begins or ends three times as late. |

@@ -105,7 +105,7 @@ type waitQueue struct {
 // The oldest call goes first, and waits for as long as its caller does, unless the queue
 // grows although the parties are saturated. Then the newest goes first, so that admitted calls have hardly
 // waited, and if the growth persists, the others are refused. The newest also goes first after a
-// stall in which calls have expired: draining that backlog in order would make all new calls late. deadline.go refuses the small writes that would be late.
+// stall in which calls have expired: draining that backlog in order would make all new calls late.
 //
 // It reads no clock, and is not safe for concurrent use.
 type admission struct {
@@ -126,7 +126,6 @@ type admission struct {
 	// answeredAt is the time of the latest answer, and decidedAt that of the latest call of decideCalls.
 	answeredAt, decidedAt time.Time
 	queues                [classCount]waitQueue
-	forecast              latencyForecast
 	// decided holds the calls whose verdicts decideCalls has not yet returned.
 	decided []*call
 }
@@ -164,8 +163,8 @@ func (a *admission) getRoom(now time.Time, class callClass) float64 {
 	queue, fractions := &a.queues[class], grantFractions[class]
 	totalLimit, reservedLimit := fractions.total*a.grant.Limit, fractions.reserved*a.grant.Limit
 	if class == classRead {
-		if moderateLimit := moderateReadFraction * a.grant.Limit; a.readRate <= moderateLimit {
-			reservedLimit = moderateLimit
+		if a.areReadsModerate() {
+			reservedLimit = moderateReadFraction * a.grant.Limit
 		}
 		reservedLimit = max(reservedLimit, minReadCredits)
 	}
@@ -189,6 +188,8 @@ func (a *admission) getSpareLimit(class callClass) float64 {
 	}
 }
 
+func (a *admission) areReadsModerate() bool { return a.readRate <= moderateReadFraction*a.grant.Limit }
+
 // areReadsConfined reports whether the writes take so much of the grant that reads get no spare capacity.
 func (a *admission) areReadsConfined() bool {
 	return a.getSpareLimit(classRead) <= grantFractions[classRead].total*a.grant.Limit
@@ -211,12 +212,9 @@ func (a *admission) isExcessive() bool {
 	return a.grant.Limit > 0 && a.arrivalCost > excessiveFactor*a.grant.Limit
 }
 
-func (a *admission) admitCall(now time.Time, admitted *call) {
+func (a *admission) admitCall(admitted *call) {
 	queue := &a.queues[admitted.getClass()]
 	queue.inFlight = queue.inFlight.addLoad(admitted.load)
-	if admitted.getClass() == classWrite {
-		a.forecast.recordAdmission(now, queue.inFlight.requestCount)
-	}
 	admitted.envelopes, admitted.items = [][]item{admitted.items}, nil
 	a.recordVerdict(admitted, verdictAdmitted)
 }
@@ -236,7 +234,7 @@ func (a *admission) enqueueCall(now time.Time, arrived *call) {
 		a.readRate += arrived.load.getCost() / readDecayTime.Seconds()
 	}
 	if class != classLargeWrite && queue.waiters.Len() == 0 && a.hasRoom(now, class) {
-		a.admitCall(now, arrived)
+		a.admitCall(arrived)
 		return
 	}
 	arrived.element = queue.waiters.PushBack(arrived)
@@ -275,9 +273,6 @@ func (a *admission) withdrawCall(removed *call) {
 func (a *admission) releaseLoad(now time.Time, class callClass, done load, isAnswered bool) {
 	queue := &a.queues[class]
 	queue.inFlight = queue.inFlight.subtractLoad(done)
-	if class == classWrite {
-		a.forecast.recordRelease(now, done.requestCount)
-	}
 	if isAnswered {
 		queue.excess, a.answeredAt = max(queue.excess-done.getCost(), 0), now
 	}
@@ -304,6 +299,23 @@ func (a *admission) endOverloadsInStall(now time.Time) {
 	}
 }
 
+// detectReadOverload begins an overload of a flood of reads that writes confine to their reserve. That is so
+// small a part of the grant that their queue would reach maxWait before it has grown by a grant.
+func (a *admission) detectReadOverload(now time.Time) {
+	queue := &a.queues[classRead]
+	isStalled := a.isRecovering || now.Sub(a.answeredAt) >= maxAnswerGap || queue.excess < queue.load.getCost()/2
+	if isStalled || a.areReadsModerate() || !a.areReadsConfined() {
+		return
+	}
+	maxReadWait := health.ResponseTimeout
+	if a.grant.IsSaturated {
+		maxReadWait = overloadDuration
+	}
+	if queue.getLongestWait(now) > maxReadWait {
+		queue.overloadedAt = now
+	}
+}
+
 // isGrowing allows for the gaps between bursts of answers. They are longer while the backlog of a stall drains, whose
 // oldest calls must not be overtaken for so little.
 func (a *admission) isGrowing(queue *waitQueue) bool {
@@ -322,8 +334,7 @@ func (a *admission) isOverloaded(now time.Time, queue *waitQueue) bool {
 // other methods, and periodically while calls wait.
 func (a *admission) decideCalls(now time.Time) (decided []*call) {
 	a.endOverloadsInStall(now)
-	a.refuseLateWrites(now)
-	a.detectLateReads(now)
+	a.detectReadOverload(now)
 	for class := range classCount {
 		a.measureGrowth(now, class)
 		if class == classLargeWrite {
@@ -353,7 +364,7 @@ func (a *admission) listWaiting() (calls []*call) {
 func (a *admission) admitWaiters(now time.Time, class callClass) {
 	queue, firstIndex := &a.queues[class], len(a.decided)
 	for queue.waiters.Len() > 0 && a.hasRoom(now, class) {
-		a.admitCall(now, a.selectWaiter(now, queue))
+		a.admitCall(a.selectWaiter(now, queue))
 	}
 	slices.SortStableFunc(a.decided[firstIndex:], func(x, y *call) int { return x.arrivedAt.Compare(y.arrivedAt) })
 }
@@ -384,6 +395,14 @@ func (a *admission) refuseWaiters(now time.Time, queue *waitQueue) {
 			return
 		}
 	}
+}
+
+// getLongestWait returns 0 without waiters.
+func (q *waitQueue) getLongestWait(now time.Time) time.Duration {
+	if q.waiters.Len() == 0 {
+		return 0
+	}
+	return now.Sub(q.waiters.Front().Value.(*call).arrivedAt)
 }
 
 // getGrowth returns the excess besides the largest call, which is no overload by itself.

@@ -377,3 +377,22 @@ func TestStallEndsAnOverload(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusalsBeginAndEndSoonAfterAnOverloadDoes(t *testing.T) {
+	const capacity = 16_000
+	m := newQueueModel(1)
+	m.runWrites(3*time.Second, capacity/2, capacity)
+	m.runWrites(1200*time.Millisecond, 3*capacity, capacity)
+	if m.overloadedCount != 0 {
+		t.Errorf("got %d refusals in the first 1.2s, expected none", m.overloadedCount)
+	}
+	m.runLoad(800*time.Millisecond, capacity)
+	if m.overloadedCount == 0 {
+		t.Error("got no refusal in the first 2s, expected some")
+	}
+	m.runWrites(1500*time.Millisecond, capacity/2, capacity)
+	m.takeResults()
+	m.runLoad(time.Second, 0)
+	m.runLoad(2*time.Second, capacity)
+	requireNoRefusal(t, m, 2*time.Second-1)
+}

@@ -381,3 +381,45 @@ func TestManyClientsHardlyWaitForIdleProcessors(t *testing.T) {
 		requireNoRefusal(t, m, m.baseLatency+120*time.Millisecond, clientCount)
 	}
 }
+
+// The stall is shorter than a round, and no call becomes late.
+func TestBriefStallsOfDistantClientsCauseNoRefusal(t *testing.T) {
+	const rate, capacity = 10_000, 12_500
+	m := newQueueModel(2)
+	m.roundTrip, m.baseLatency = 300*time.Millisecond, 900*time.Millisecond
+	m.runWrites(20*time.Second, rate, capacity)
+	m.takeResults()
+	for range 3 {
+		m.runLoad(400*time.Millisecond, 0)
+		m.runLoad(time.Second, capacity/2)
+		m.runLoad(15*time.Second, capacity)
+	}
+	requireNoRefusal(t, m, 2*time.Second-1)
+}
+
+func TestBurstsBesideSlowDisksCauseNoRefusal(t *testing.T) {
+	const capacity = 12_500
+	m := newQueueModel(1)
+	m.baseLatency, m.linkDelay = 600*time.Millisecond, 50*time.Millisecond
+	for range 4 {
+		m.runWrites(200*time.Millisecond, 60_000, capacity)
+		m.runWrites(7*time.Second, 20, capacity)
+	}
+	requireNoRefusal(t, m, 3*time.Second)
+}
+
+// The link carries fewer payouts in 2 s than the least window has credits.
+func TestLastingOverloadOfASlowLinkKeepsPromisedLatency(t *testing.T) {
+	const capacity, promisedP99 = 800, 2 * time.Second
+	m := newQueueModel(1)
+	m.linkDelay = 500 * time.Millisecond
+	m.runWrites(15*time.Second, 12_000, capacity)
+	m.takeResults()
+	m.runLoad(20*time.Second, capacity)
+	suite.ExpectFailure(t, suite.KnownBug{Name: "overload-of-a-slow-link"}, func() error {
+		if p99 := m.takeResults().p99; p99 >= promisedP99 {
+			return fmt.Errorf("the accepted calls have a p99 of %v, expected under %v", p99, promisedP99)
+		}
+		return nil
+	})
+}

@@ -12,9 +12,7 @@ An envelope then takes 0.7 s more.
 
 **Tried.** Two [rules that refuse later](../stalling-signer.md#when-to-refuse) made it worse. Sending the newest calls first during slow start was not tried: below the capacity it would make the oldest calls later still.
 
-**A partial fix.** A client now [refuses the calls that would be late](../deadline-refusal.md). In the model the worst client's p99 fell from 2.55 to 1.93 s at twice the capacity, and from 3.4 to 1.85 s at 1.5 times.
-It was not run on separate machines.
+**A fix that was removed.** A client [refused the calls that would be late](../deadline-refusal.md). In the model the worst client's p99 fell from 2.55 to 1.93 s at twice the capacity, and from 3.4 to 1.85 s at 1.5 times.
+With a base latency of 800 ms it fell only from 3.1 to 2.5 s. The rule also [refused calls within the promised load](deadline-refuses-after-faults.md), which is worse.
 
-**What remains.** With a base latency of 800 ms the p99 is 2.5 s, against 3.1 s. Those calls are admitted while the grant still grows, and a gateway that starts below the capacity looks the same then.
-
-**Tests.** `TestOverloadFromAColdStartKeepsPromisedLatency` passes. `TestOverloadFromAColdStartBesideSlowCommitsKeepsPromisedLatency` shows the rest.
+**Tests.** `TestOverloadFromAColdStartKeepsPromisedLatency` and `TestOverloadFromAColdStartBesideSlowCommitsKeepsPromisedLatency` show it.

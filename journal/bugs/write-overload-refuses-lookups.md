@@ -10,10 +10,10 @@ Status: fixed. Rank 2.
 
 **Fix.** Reads get an eighth of the grant while those of one second cost no more than that. A flood keeps 1/128, so it displaces no more payouts than before.
 The rate decides, and not the state of the queue: a share that shrank with each refusal would keep a moderate load overloaded for ever.
-The [deadline of small writes](../deadline-refusal.md) now also begins an overload of reads that writes confine.
+A flood that writes confine is overloaded once a read has waited for 1.2 s at saturated parties, or else for 2 s.
 
 **What lost.** A fixed share of 1/16 was not tried, because `TestWritesThatFillTheGrantDoNotStarveReads` forbids a flood that much, and it cost payouts on slow links before.
-The first version of the deadline refused 108 calls of a stall's backlog, which `TestStallCausesNoRefusalOfReads` now shows.
+The first version of that rule refused 108 calls of a stall's backlog, which `TestStallCausesNoRefusalOfReads` now shows.
 
 **Results.** No lookup was refused or took over 3 s in three runs. The worst p99 of 6 s was 1.9, 2.3 and 2.5 s, which is above the 0.43 s of a second gateway, and was not traced.
 The batches got 169,000 to 186,000 receipts, against 174,000 to 221,000, on a busy machine.

@@ -454,3 +454,40 @@ func TestOutdatedLagOfAnAvoidedPartyDelaysNoHedge(t *testing.T) {
 	m.runLoad(time.Second)
 	m.requireCompletion(200 * time.Millisecond)
 }
+
+func TestHedgeOfASoleLateJobStartsOnTime(t *testing.T) {
+	for debtFactor, expectedAge := range map[float64]time.Duration{0: 30 * time.Millisecond, 1: 90 * time.Millisecond, maxDebtFactor: 250 * time.Millisecond} {
+		m, task := newModel(t), &Task{Holders: protocol.AllParties, Threshold: 4, NonceCount: 10}
+		m.AddTask(task)
+		m.MarkDue(m.now, task)
+		first := m.Schedule(m.now).Sessions[0]
+		m.MarkSent(m.now, first)
+		for _, job := range first.Jobs[1:] {
+			m.HandleResult(m.now, job.Party, first.ID, false)
+		}
+		m.budget.hedgeDebt = debtFactor * m.budget.getBurst()
+		var age time.Duration
+		for age < time.Second && len(m.Schedule(m.now.Add(age)).Sessions) == 0 {
+			age += time.Millisecond
+		}
+		if age < expectedAge || age > expectedAge+5*time.Millisecond {
+			t.Errorf("with a debt of %g bursts the hedge started after %v, expected %v", debtFactor, age, expectedAge)
+		}
+	}
+}
+
+func TestGuardSessionsTakeAtMostFivePercentOfTheFirstOnes(t *testing.T) {
+	const firstCount = 2400
+	var budget hedgeBudget
+	now, task, guardCount := time.Unix(1000, 0), &Task{NonceCount: 120}, 0
+	for range firstCount {
+		now = now.Add(100 * time.Millisecond)
+		budget.recordFirstSession(now, task)
+		for budget.chargeGuard(task) {
+			guardCount++
+		}
+	}
+	if guardCount < firstCount*3/100 || guardCount > firstCount*5/100 {
+		t.Errorf("%d first sessions allowed %d guards, expected 3 to 5%%", firstCount, guardCount)
+	}
+}
