@@ -3,6 +3,8 @@
 **Problem.** The [check for missing values](shared-payout-checks.md) refused random IDs that ended in `-`, `_`, `/` or a marker. `de5420b3` had signed them.
 It excused an ID only if a part had irregular letter case, and most short parts of a random ID have a regular one. It also missed `AirBnbPayOut-`.
 
+**Every rule on this page is reverted.** The code is in 38de4356 and 9c742937.
+
 No rule is exact: `zahlung-` is a prefix, and a possible Nano ID of eight characters. So we looked for a rule whose error falls with the ID's length.
 
 ## The first rule
@@ -60,15 +62,14 @@ For the same reason a counter in base 36 still has 22 refusals in its first 30 m
 The rule finds `AirBnbPayOut-` and `HRPayroll-`. It misses prefixes that the old one found, if they have rare words or codes, such as `auszahlung-`, `SAP-F110-` and `stripe-po-`. `de5420b3` found none on the gateway's routes.
 A UUID still takes 0.2 µs. A Nano ID that ends in a separator takes 4 µs, and the worst ID that we built 69 µs.
 
-## The rule that we kept
+## Two repairs, and the revert
 
-A tester showed that the first rule [signed disabled rows, totals and `booking-nan`](bugs/random-rule-signs-disabled-rows.md), which the release refuses. So comment marks, labels and markers have the earlier rule again.
-The description length now judges only a last separator, which caused nearly all chance refusals. An ID of under 16 characters must pass both rules, because a short prefix of rare words looks random.
-We kept two rules instead of tuning the costs again: a refusal leaves an ID unused, and a wrong signature loses a debt.
+A tester showed that the first rule [signed disabled rows, totals and `booking-nan`](bugs/random-rule-signs-disabled-rows.md), which the release refuses. Both repairs gave comment marks, labels and markers the earlier rule again, and judged only a last separator by its description.
 
-| Generator, 10 million IDs each | Refusals in a million |
-|---|--:|
-| base64url, 8, 11 and 12 characters | 11,432, 601 and 379, as before |
-| 12 after `payout-`, and 16 of either alphabet | 0 |
-| 21, alone and after `po:` | 0.1 and 1.6 |
-| base 36 of 24, base 32 of 26, and base 62 of 27 characters | 0.5, 0.4 and 0 |
+| Which IDs need no irregular letter case | Refusals in a million, of 16 and 21 characters | Signed by mistake |
+|---|---|---|
+| those of at least 16 characters (9c742937) | 0 and 0.1 | 21 of the tester's 29 long prefixes, such as `payout-2027-01-booking-` |
+| those whose random-looking suffix has 16 | 0 and 0 | `payout-2027-01-M100234-`, and 3 of our 10 further prefixes, such as `ZUER-2027-Q1-LIEF-` |
+
+Each rate is of 10 million IDs. A prefix of codes has no shorter description than a random token that happens to have regular parts, so a threshold only trades one error for the other.
+We chose the earlier rule, whose error loses no debt. It now ignores a prefix with a colon when it looks for base64.

@@ -66,7 +66,7 @@ After the release `de5420b3`, models listed what they had only read in the code,
 | operators | A restored backup once logged false damage of `log/kept`. `CustodyCeremonyStalled` may fire during a healthy refresh of 100,000 keys. | **Not tried.** The alert fires if any ceremony is open for 15 minutes, whatever the progress. |
 | gateway | A replacement's checks are skipped while its first payout is in flight or archived. | [Fixed](bugs/gateway-replacement-unchecked-in-flight.md) if a party or the call has the first payout. Otherwise only the bank can check it. |
 | gateway | Expired approvals displace a valid one, and a repeated field is accepted. | Fixed, [the first](bugs/gateway-expired-approvals-displace-service.md) and [the second](bugs/gateway-repeated-approvals-field.md). |
-| gateway | A proxy changes the path of an ID with slashes. | Reproduced behind nginx, and [fixed](bugs/leads-typescript-dot-ids.md). |
+| gateway | A proxy changes the path of an ID with slashes. | Reproduced behind nginx, and [fixed](bugs/gateway-proxy-changes-lookup-id.md). |
 | gateway | A revocation aborts an ordered lookup. | [No wrong answer](bugs/revocation-aborts-ordered-lookup.md), read. |
 | bank | The guide keeps no batch lines, and the PostgreSQL example loses its IDs in a restore. | Fixed, [the first](bugs/bank-guide-keeps-no-batch-lines.md) and [the second](bugs/clients-postgres-restore-pays-twice.md). |
 | keys | A faulty leader moves block time by a ceremony's timeout. | [Fixed](bugs/leader-uses-up-answer-timeout.md) in version 6. |

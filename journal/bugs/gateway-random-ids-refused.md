@@ -1,16 +1,14 @@
-# The gateway refused random IDs that the release had signed
+# The gateway refuses some random IDs that the release signed
 
-Status: fixed. Rank 2.
+Status: open. Rank 2.
 
 **Found by** the model that [added the check](sign-route-signs-missing-id.md), which recorded it as a cost.
 
-**How it showed.** 6 to 600 in a million base64 IDs of 11 to 21 characters got `invalid_request`, and 1,052 after the prefix `po:`. `AirBnbPayOut-` was signed.
+**How it shows.** 6 to 600 in a million base64 IDs of 11 to 21 characters get `invalid_request`. Nothing is lost, and `accept_values` overrides the check.
 
-**Cause.** An ID counted as random only if one of its parts had irregular letter case.
+**Cause.** An ID that ends in a separator counts as random only if one of its parts has irregular letter case. Some random IDs have none.
 
-**Fix.** From 16 characters on, an ID that ends in a separator counts as random unless it has a [short description as words and numbers](../random-request-ids.md#the-rule-that-we-kept). That file has the rates that remain.
-Shorter IDs and counters in base 36 keep their objections, because texts such as `zahlung-` and `payout-nan` are both a possible ID and a missing value.
+**Attempts.** [Three rules](../random-request-ids.md) removed nearly all of those refusals. Each let a real mistake be signed, so they are reverted: a refusal leaves an ID unused, and a wrong signature loses a debt.
+One part is fixed. After a prefix with a colon, such as `po:`, every ID without a digit had been refused, which was 1,052 in a million.
 
-**Cost.** The check can miss a long prefix of rare words. The first version [missed much more](random-rule-signs-disabled-rows.md).
-
-**Test.** `TestRandomIDThatEndsLikeAMissingValueHasNoObjection` and `TestPrefixWithoutItsNumberIsNoID`.
+**Test.** `TestRandomIDThatEndsInASeparatorHasNoObjection` is expected to fail. `TestRandomIDAfterAPrefixWithAColonHasNoObjection` fails without the partial fix.

@@ -8,8 +8,8 @@ Status: fixed. Rank 1. No release had it.
 
 **Cause.** That commit excused every suspect text without a short description as words and numbers. A comment mark, or a word outside its list, made an ordinary ID look random. Its samples had only prefixes such as `payout-`.
 
-**Fix.** Comment marks, labels and markers have the release's rule again. [The new rule](../random-request-ids.md#the-rule-that-we-kept) judges only a last separator.
+**Fix.** The rule is reverted. [Two narrower versions](../random-request-ids.md#two-repairs-and-the-revert) still signed prefixes such as `payout-2027-01-M100234-`.
 
-**Cost.** Random IDs of under 16 characters have their chance refusals back. So `TestRandomIDThatEndsLikeAMissingValueHasNoObjection` lost its rows for 11 characters and for markers, which demanded the unsafe rule.
+**Cost.** [The chance refusals](gateway-random-ids-refused.md) are back, and `AirBnbPayOut-` is signed again. The reverted rule's test of random IDs went with it.
 
-**Test.** `TestMarkerBesideARareWordIsNoID` failed for all 17 of its texts.
+**Test.** `TestMarkerBesideARareWordIsNoID` has the tester's texts. The first 17 failed with 38de4356, and one of the others with the last repair.

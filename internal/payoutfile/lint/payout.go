@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/charmap"
@@ -60,10 +61,13 @@ func mayContainMarker(id string) bool {
 // gets the same ID, so a later debt with equal fields counts as a retry, and is never paid.
 func CheckMissingID(id string) error {
 	isFiller := len(id) >= len("XXX") && strings.Trim(id, "0Xx{-}") == ""
+	// PHP, Ruby and the shell format a missing value as nothing, which leaves only the prefix.
+	lastPart := id[strings.LastIndexByte(id, ':')+1:] // No random token has a colon.
+	isBarePrefix := strings.TrimRight(id, "-_:/") != id && (!hasIrregularPart(lastPart) || !strings.ContainsFunc(lastPart, unicode.IsDigit) && !isRandomToken(lastPart))
 	switch {
 	case isFiller, account.IsPlaceholder(id):
 		return newChangedIDError(id, "marks a missing value")
-	case isBarePrefix(id):
+	case isBarePrefix:
 		return newChangedIDError(id, "ends with a separator, so its number is missing")
 	case strings.Contains(id, nilUUID), mayContainMarker(id) && (missingPartSyntax().MatchString(id) || shortMarkerSyntax().MatchString(id) && !isRandomToken(id)):
 		return newChangedIDError(id, "contains a program's marker of a missing value")
