@@ -1,6 +1,7 @@
 package clientapi
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/purlane/custody/internal/replica/ordering/mempool"
 	"github.com/purlane/custody/internal/replica/relay/relaytest"
 	"github.com/purlane/custody/internal/replica/state"
+	"github.com/purlane/custody/test/assert"
 )
 
 // An envelope of the flood states large responses, so that it costs over 2,000 credits.
@@ -108,10 +110,13 @@ func TestEndOfLaterSubmissionsAdmitsNoEarlierEnvelope(t *testing.T) {
 func TestEnvelopeThatWaitedUntilItsCallerLeavesIsSubmittedOnlyOnceAPeerHasIt(t *testing.T) {
 	const envelopeCount = 12
 	f := startFixture(t)
-	flooder, admittedCount := f.startYielding(t, envelopeCount)
-	builder := protocol.NewEnvelopeBuilder("backend")
-	builder.AddRequest("id", "key", []byte("m"))
-	flooder.sendSubmit(envelopeCount, builder.Sign(f.log.Genesis.ClusterID(), time.Now().Add(mempool.MinAwaitedLifetime), protocoltest.DeriveKey("backend")))
+	flooder, admittedCount := f.startYielding(t, envelopeCount-1)
+	// The first lifetime shows that the client's clock is not slow, however long the earlier envelopes were in transit.
+	for i, lifetime := range []time.Duration{protocol.DefaultEnvelopeLifetime + 10*time.Second, mempool.MinAwaitedLifetime} {
+		builder := protocol.NewEnvelopeBuilder("backend")
+		builder.AddRequest("id", "key", []byte("m"))
+		flooder.sendSubmit(uint64(envelopeCount-1+i), builder.Sign(f.log.Genesis.ClusterID(), time.Now().Add(lifetime), protocoltest.DeriveKey("backend")))
+	}
 	flooder.exchangePing()
 	relaytest.WaitUntil(t, "all submissions have started", func() bool { return f.countWaiters() == envelopeCount+1 })
 	time.Sleep(4 * yieldInterval)
@@ -129,6 +134,31 @@ func TestEnvelopeThatWaitedUntilItsCallerLeavesIsSubmittedOnlyOnceAPeerHasIt(t *
 	}
 	close(f.acknowledged)
 	relaytest.WaitUntil(t, "the last envelope is submitted", func() bool { return admittedCount+len(f.submitted) == envelopeCount+1 })
+}
+
+// With a slow clock, a new envelope has as little lifetime as one whose caller is about to leave.
+func TestWaitingEnvelopesOfASlowClockAreSubmitted(t *testing.T) {
+	const envelopeCount = 12
+	f := startFixture(t)
+	f.addSaturatedClient()
+	flooder, builder := f.dialAs("backend"), protocol.NewEnvelopeBuilder("backend")
+	for index := range floodRequestCount {
+		builder.AddRequest(strconv.Itoa(index), "key", make([]byte, protocol.MaxMessageSize))
+	}
+	envelope := assert.RequireValue(protocol.ParseEnvelope(builder.Sign(f.log.Genesis.ClusterID(), time.Now().Add(mempool.MinAwaitedLifetime), protocoltest.DeriveKey("backend"))))
+	for id := range uint64(envelopeCount) {
+		flooder.sendCostlySubmit(id, envelope)
+	}
+	relaytest.WaitUntil(t, "all submissions have started", func() bool { return f.countWaiters() == envelopeCount })
+	time.Sleep(4 * yieldInterval)
+	if count := len(f.submitted); count == envelopeCount {
+		t.Fatal("no envelope waits for the grant")
+	}
+	for id := range uint64(envelopeCount) {
+		relaytest.WaitUntil(t, "the next envelope is submitted", func() bool { return len(f.submitted) > 0 })
+		<-f.submitted
+		flooder.sendRelease(id)
+	}
 }
 
 func (f *fixture) countWaiters() (count int) {

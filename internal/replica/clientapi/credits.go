@@ -39,6 +39,13 @@ func (c *connection) openTicket(envelope *protocol.Envelope, responseByteCount u
 	return c.credits.OpenTicket(time.Now(), requestCount, len(envelope.Bytes)+min(int(responseByteCount), requestCount*maxResponseSize))
 }
 
+// computeStaleTime corrects for a slow clock of the client, which shortens the lifetime of all its envelopes.
+func (c *connection) computeStaleTime(envelope *protocol.Envelope) time.Time {
+	notAfter := time.UnixMilli(int64(envelope.NotAfterMS))
+	c.longestLifetime = max(c.longestLifetime, min(time.Until(notAfter), protocol.DefaultEnvelopeLifetime))
+	return notAfter.Add(protocol.DefaultEnvelopeLifetime - c.longestLifetime - mempool.MinAwaitedLifetime)
+}
+
 // yieldToOthers waits while running exceeds its client's grant and others lack capacity. It ends the wait once a
 // peer has taken the envelope, which this party would otherwise fetch. It fails if ctx ends meanwhile.
 //
@@ -52,8 +59,7 @@ func (c *connection) yieldToOthers(ctx context.Context, running *submission, dec
 	}
 	acknowledged, stopWatching := c.server.config.WatchEnvelope(running.envelope.Digest)
 	defer stopWatching()
-	staleAt := time.UnixMilli(int64(running.envelope.NotAfterMS)).Add(-mempool.MinAwaitedLifetime)
-	isStale := func() bool { return ctx.Err() != nil || time.Now().After(staleAt) }
+	isStale := func() bool { return ctx.Err() != nil || time.Now().After(running.staleAt) }
 	// Only the oldest waiting submission of a connection polls. Hundreds would keep consensus from a processor.
 	for previousYielded := running.previousYielded; mustYield() || len(decided) == 0 && isStale(); {
 		var poll <-chan time.Time
