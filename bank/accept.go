@@ -181,8 +181,9 @@ func (l *Ledger) startRun(ctx context.Context, options *AcceptOptions, result *R
 		result.Batches, err = l.listBookableBatches(options.LastBatch)
 	}
 	// A batch that an earlier run has stated to be booked is not paid by this listing.
-	if firstBatch := l.lastBooked + 1; err == nil && firstBatch <= l.getLastBatch() && l.getBatch(firstBatch).minReturnSize <= view.openedSize {
-		err = l.commitRecords(record{Listed: &listing{firstBatch, view.openedSize}})
+	unbooked := l.batches[l.lastBooked-l.batches[0].Number+1:]
+	if err == nil && slices.ContainsFunc(unbooked, func(batch batchInfo) bool { return batch.minReturnSize <= view.openedSize }) {
+		err = l.commitRecords(record{Listed: &listing{l.lastBooked + 1, view.openedSize}})
 	}
 	if err != nil {
 		view.closeLog()

@@ -311,10 +311,10 @@ func (b *testBank) recordReturn(requestID string) (newCount int, err error) {
 }
 
 // returnWithOptions returns the log size of the return.
-func (b *testBank) returnWithOptions(clockOffset time.Duration, options ReturnOptions, requestID string) (logSize uint64, err error) {
+func (b *testBank) returnWithOptions(clockOffset time.Duration, options ReturnOptions, requestIDs ...string) (logSize uint64, err error) {
 	err = b.useLedgerWithClock(clockOffset, func(ledger *Ledger) error {
-		_, err := ledger.RecordReturnsWithOptions(context.Background(), options, requestID)
-		logSize = ledger.GetReturnLogSize(requestID)
+		_, err := ledger.RecordReturnsWithOptions(context.Background(), options, requestIDs...)
+		logSize = ledger.GetReturnLogSize(requestIDs[0])
 		return err
 	})
 	return logSize, err

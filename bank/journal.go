@@ -68,7 +68,7 @@ type record struct {
 	// NeedsOmission accompanies Returned, and is the payout's batch if the ledger has listed the payout since the
 	// return's position. The return lapses if that batch is booked with the payout, which is then paid.
 	NeedsOmission int `json:"needs_omission,omitzero"`
-	// OtherSize is a further log size at which the bank has stated a return that the ledger already has.
+	// OtherSize is a further log size at which the bank has stated a return that the ledger already has, or that has lapsed.
 	OtherSize *statedReturn `json:"other_size,omitzero"`
 	// Listed accompanies a run that hands over payouts. Versions 1 to 3 lack it.
 	Listed *listing `json:"listed,omitzero"`
@@ -213,7 +213,8 @@ func (j *journal) addListing(next *record) {
 		minReturnSize++
 	}
 	for number := next.Listed.FirstBatch; number <= j.getLastBatch(); number++ {
-		j.getBatch(number).minReturnSize = minReturnSize
+		batch := j.getBatch(number)
+		batch.minReturnSize = max(batch.minReturnSize, minReturnSize)
 	}
 }
 

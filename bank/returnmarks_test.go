@@ -136,20 +136,25 @@ func TestEarlierReturnDoesNotSatisfyTheMarkOfALaterOne(t *testing.T) {
 	}
 }
 
-// The bank books the first of two listed batches with a hash from before the return, which erases the mark.
-// The log has no new entry until the restored ledger has listed the second batch again.
+// The bank books the first of several listed batches with a hash from before the return, which erases the mark.
+// The log has no new entry until the restored ledger has listed the others again.
 func TestErasedMarkPaysNoDebtTwice(t *testing.T) {
-	for _, isBookingStated := range []bool{false, true} {
-		lost := newService(t).createBank(t, ownBank, ownKeys)
-		first, stopped := lost.signPayout("first"), lost.signPayout("stopped")
-		assert.RequireValue(lost.acceptExactly(AcceptOptions{}, first))
-		assert.RequireValue(lost.acceptExactly(AcceptOptions{}, stopped))
+	for _, test := range []struct {
+		isBookingStated bool
+		earlierIDs      []string
+	}{{false, []string{"first"}}, {true, []string{"first"}}, {false, []string{"first", "second"}}} {
+		lost, isBookingStated := newService(t).createBank(t, ownBank, ownKeys), test.isBookingStated
+		var stopped *receipt.Receipt
+		for _, requestID := range append(test.earlierIDs, "stopped") {
+			stopped = lost.signPayout(requestID)
+			assert.RequireValue(lost.acceptExactly(AcceptOptions{}, stopped))
+		}
 		recovered, options := lost.copyLedger(), AcceptOptions{LastBatch: 1, HistoryHash: lost.getHistoryHash(1)}
 		logSize := assert.RequireValue(lost.returnWithOptions(0, ReturnOptions{}, "stopped"))
 
 		// These are also the files, the options and the log of a bank that has stopped nothing.
-		if listedIDs := readListedIDs(assert.RequireValue(recovered.acceptExactly(options)).Batches); listedIDs != "stopped" {
-			t.Fatalf("the ledger lists %q, expected the payout of the second batch", listedIDs)
+		if listedIDs := readListedIDs(assert.RequireValue(recovered.acceptExactly(options)).Batches); !strings.HasSuffix(listedIDs, "stopped") {
+			t.Fatalf("the ledger lists %q, expected the payout of the last batch", listedIDs)
 		}
 		if isBookingStated {
 			recovered.checkOutcome(stopped, earlier)
@@ -179,6 +184,22 @@ func TestReturnAfterARepeatedListingCanBeRecordedAgain(t *testing.T) {
 	recovered.checkOutcome(lost.signReplacement("earlier", returned), "has no recorded return")
 	assert.RequireValue(recovered.recordReturn("returned"))
 	recovered.checkOutcome(lost.signReplacement("later", returned), accepted)
+}
+
+func TestRefusedRepetitionOfAReturnMeetsItsMark(t *testing.T) {
+	lost := newService(t).createBank(t, ownBank, ownKeys)
+	first, second := lost.signPayout("first"), lost.signPayout("second")
+	for range 2 {
+		assert.RequireValue(lost.acceptExactly(AcceptOptions{}, first))
+	}
+	assert.RequireValue(lost.acceptExactly(AcceptOptions{LastBatch: 1, HistoryHash: lost.getHistoryHash(1)}, second))
+	recovered := lost.copyLedger()
+	logSize := assert.RequireValue(lost.returnWithOptions(0, ReturnOptions{}, "first", "second"))
+	options := AcceptOptions{LastBatch: 2, HistoryHash: lost.getHistoryHash(2) + lost.formatReturnMarks("first", "second")}
+	_, err := recovered.returnWithOptions(0, ReturnOptions{LogSize: logSize}, "first", "second")
+	assert.CheckErrorText(t, err, `"first" was paid after it`)
+	assert.RequireValue(recovered.acceptExactly(options, first))
+	recovered.checkOutcomes([]*receipt.Receipt{lost.signReplacement("1", first), lost.signReplacement("2", second)}, "has no recorded return", accepted)
 }
 
 // Every ledger finds an expired payout again, so its omission must not make a recovery repeat a return.

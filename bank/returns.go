@@ -3,6 +3,7 @@ package bank
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -51,6 +52,7 @@ func (l *Ledger) RecordReturns(requestIDs ...string) (newCount int, err error) {
 // RecordReturnsWithOptions records that accepted payouts came back or were not executed. Each
 // return permits one replacement that is logged after this call, so it asks the parties for
 // the log's size. It records all or none, and returns how many were not recorded before.
+// The exception is a repeated return whose payout has been paid since: the error names it, and the others are recorded.
 func (l *Ledger) RecordReturnsWithOptions(ctx context.Context, options ReturnOptions, requestIDs ...string) (newCount int, err error) {
 	if err := l.updateIndex(); err != nil {
 		return 0, err
@@ -77,6 +79,7 @@ func (l *Ledger) RecordReturnsWithOptions(ctx context.Context, options ReturnOpt
 		return 0, err
 	}
 	defer view.closeLog()
+	var lapses []error
 	for _, requestID := range newIDs {
 		paid, err := view.findPayment(requestID, time.Time{})
 		if err != nil {
@@ -96,14 +99,17 @@ func (l *Ledger) RecordReturnsWithOptions(ctx context.Context, options ReturnOpt
 			}
 		} else if options.LogSize > 0 && options.LogSize < l.getBatch(paid.batch).minReturnSize {
 			if paid.batch <= l.lastBooked {
-				return 0, fmt.Errorf("no return is recorded, because request_id %q was paid after it, as far as this ledger can tell: it has listed the payout since the log reached size %d, and its batch %d is booked; "+
-					"its replacement could pay twice, so recall the payment, and record a return without --log-size only when the money is back", requestID, options.LogSize, paid.batch)
+				// The return has lapsed already, but the payment system's mark counts it.
+				records = append(records, record{OtherSize: &statedReturn{requestID, options.LogSize}})
+				lapses = append(lapses, fmt.Errorf("request_id %q was paid after its return, as far as this ledger can tell: it has listed the payout since the log reached size %d, and its batch %d is booked; "+
+					"its replacement could pay twice, so recall the payment, and record a return without --log-size only when the money is back; any other returns are recorded", requestID, options.LogSize, paid.batch))
+				continue
 			}
 			change.NeedsOmission = paid.batch
 		}
 		records = append(records, change)
 	}
-	return len(newIDs), l.commitRecords(records...)
+	return len(newIDs) - len(lapses), cmp.Or(l.commitRecords(records...), errors.Join(lapses...))
 }
 
 // checkEarlyReturn fails unless a lost ledger can have recorded the return of requestID at logSize.

@@ -119,3 +119,19 @@ The simple cases alternated too, on one idle machine with 32 cores and AVX2. Onl
 ## After the scheduler's limits were restored
 
 The gap's curve, the slack, the hedge budget, the cap on grants and the refusal of late calls were then changed in the models alone. The question for separate machines: did that cost latency or throughput with 400 clients?
+
+`4d226d08` and `9c742937` alternated for 20 s each, with the method above, but with 2,000 keys and block version 6. No answer was wrong. The later commit still had the refusal of late calls, which [was removed](deadline-refusal.md).
+
+| Load | Figure | 4d226d08 | 9c742937 |
+|---|---|---|---|
+| 12,000/s | p50, ms | 286, 202, 221 | 248, 229, 215 |
+| | worst window, ms | 623, 448, 414 | 592, 485, 471 |
+| | third highest steal time, % | 34, 13, 12 | 18, 19, 12 |
+| 100,000/s, without a miss | p50, ms | 358, 396, 310 | 526, 444, 313 |
+| | worst window, ms | 1,339, 1,109, 1,684 | 1,408, 1,165, 882 |
+| | third highest steal time, % | 19, 17, 15 | 44, 16, 12 |
+| 200,000/s | answers a second | 130,000, 142,000, 142,000 | 149,000, 125,000, 174,000 |
+| | p99 of the answered calls, s | 4.0, 5.2, 3.2 | 2.9, 2.2, 1.6 |
+| | third highest steal time, % | 27, 18, 11 | 12, 33, 10 |
+
+So these runs show no cost beyond the hosts' noise. Both builds were slower at 100,000/s than in the runs above, on hosts of which at least one withheld 28 to 55% in every run.

@@ -70,3 +70,38 @@ A later trace found [other causes, and their fixes](full-links.md).
 
 The runs above were limited by five shared cores, so they cannot show whether the links or the coordination limit a burst. The question for separate machines: with four cores and 100 Mbit/s for each party,
 do forty batches of 15,000 finish within 20 s, at the rate of small batches, while a quiet submitter and a freeze stay fast, and also with two parties down?
+
+Seven parties had four cores and 100 Mbit/s each, at an RTT of 30 ms. Forty gateways, each of its own submitter, shared five machines of eight cores with their generators, which sent private payouts on 2,000 keys to `/v1/payouts`.
+The generators compared every receipt with its request, and verified 2%. A quiet submitter on a further machine sent 20 payouts a second, and submitted a freeze 4 s into the load. `de5420b3` and `9c742937` alternated three times.
+The busiest party's host withheld 9 to 56% of its CPU time. No answer was wrong.
+
+| Load | de5420b3 | 9c742937 | Goal |
+|---|---|---|---|
+| 40 × 15,000 at once, with retries | at most 2,352 receipts in 31 s | all in 16.8, 15.5 and 14.7 s | 20 s |
+| the same with two parties down | at most 15,000 | all in 19.4, 19.3 and 15.0 s | |
+| 50,000/s in batches of 500, receipts a second | 45,100, 38,800, 47,000 | 44,600, 38,900, 46,100 | |
+| 15,000 from each every 12 s, three times, receipts a second of those 36 s | 436, 338, 61 | 26,200, 24,500, 27,500 | **90% of the row above: 59 to 63%** |
+| the other requests of that load | all `unavailable` | all `overloaded` | `overloaded` |
+| the longest time without a block, under large batches | 6.9 to 24 s | 0.4 to 1.2 s, which includes the idle log's second | 2 s |
+| the quiet submitter under large batches | over 90% missed | no miss, and a p99 of 1.2 to 1.8 s | **1 s** |
+| the freeze under large batches, until the command exits | failed after 20 s | 1.5 to 4.0 s | |
+
+With two parties down, single runs had 33,000 receipts a second in small batches and 20,700 in large ones, and quiet p99s of 1.9 and 1.5 s. Under small batches the freeze's command took 1.6 to 4.8 s before, and 3.2 to 5.3 s now.
+
+That command also waits for a published checkpoint. So six more bursts of `6e56e0d0` timed its line "took effect": 1.4, 1.2 and 1.0 s, and with two parties down 1.3, 1.3 and 1.5 s. They were signed in 14.7 to 15.7 s, and in 18.6, 19.2 and 20.6 s.
+Their quiet p99 was 1.5 to 1.9 s. Five earlier runs had no route to the public logs, so that command waited for 10 s more; without those it took 1.0 to 1.3 s in three, and 2.7 and 4.1 s in two, which we did not trace.
+
+**Why large batches miss 90%.** All forty calls start together, and each stops sending after 7 s, so that the gateway can answer within 10 s. The links are then idle until the next round. They carried load for about 8.3 of each 12 s, at 84 to 91% of the small batches' rate.
+Even a call that sent for all of its 10 s could reach only 83%. Callers that retry, as in the first row, leave no such gap.
+
+**Why the quiet submitter misses 1 s.** The credit window is designed to hold 0.4 s of queue beyond a commit of up to 0.5 s, and had 49,000 credits at 44,000 payouts/s. The bottleneck is each party's link, whose queue the votes and the quiet submitter share.
+These single runs changed the window's constants:
+
+| Variant | Small batches: receipts a second, and the quiet p99 | A burst with two parties down: its duration, and the quiet p99 |
+|---|---|---|
+| unchanged | 44,100, 1.6 s | 15.4 s, 1.6 s |
+| `toleratedCommitTime` of 0 | 49,100, 1.05 s | 15.5 s, 1.2 s |
+| `sharedDelay` of 80 ms | 48,700, 1.2 s | |
+| both | 47,300, 0.9 s | 18.4 s, 1.02 s |
+
+The unchanged runs had the busiest hosts. No variant met the goal in both cases, and the tolerance is what [keeps packet loss from causing refusals](bugs/credits-packet-loss-refused.md). So we adopted none.

@@ -8,8 +8,11 @@ Status: fixed. Rank 2. No release had it.
 
 **Cause.** An envelope beyond its grant waits only for a peer [once its caller is about to leave](ignored-grants-stall-the-log.md). That time came from the envelope's expiry, so a slow clock reached it after 2.5 s instead of 7.
 
-**Fix.** The party takes the longest lifetime that it has seen on the connection for a whole one. Counting from the arrival was rejected, because it misses an envelope's wait in the sockets.
+**First fix.** The party took the longest lifetime that it had seen on the connection for a whole one. The tester then let the clock fall behind after the first envelope, and 43,520 and 59,544 requests got `unavailable`.
+It also saw that a stale envelope kept its credits and its turn, so that fresh calls behind it failed after a stall of 7.6 s.
 
-**Cost.** If a connection's first envelopes all arrive late, the party takes that for a slow clock, and may order an envelope whose caller has left.
+**Fix.** An envelope is stale 7 s after its arrival, or earlier if its expiry says so even for a clock that is 5 s slow. It then leaves the overdraft and the connection's order.
 
-**Test.** `TestWaitingEnvelopesOfASlowClockAreSubmitted` fails without the fix. The test of stale envelopes now first sends one with a whole lifetime, and keeps its assertions. The tester's case has no `unavailable` (one run).
+**Cost.** With a correct clock, the first 5 s of a wait in the sockets no longer count.
+
+**Test.** `TestWaitingEnvelopesOfASlowClockAreSubmitted` and `TestStaleEnvelopesDoNotDelayAFreshOne` failed without their rules. The older test's stale envelope now has 3 s of lifetime instead of 8, since 8 s can be a slow clock's new one.

@@ -58,7 +58,8 @@ func (t *Ticket) MustYield(now time.Time) bool {
 	return isContended && c.computeOverdraft(now, t.precedingCost-c.closedCost) > w.overdraftLimit
 }
 
-// MarkOld takes an envelope that waits for old entries out of its client's overdraft, as the client takes it out of its grant.
+// MarkOld takes an envelope out of its client's overdraft: it waits for old entries, and the client
+// takes it out of its grant, or it has waited for so long that this party does not submit it.
 func (t *Ticket) MarkOld() {
 	t.client.window.mutex.Lock()
 	defer t.client.window.mutex.Unlock()

@@ -57,13 +57,19 @@ func mayContainMarker(id string) bool {
 	return strings.ContainsAny(id, `#[<(\`) || slices.ContainsFunc(markerParts, func(part string) bool { return strings.Contains(id, part) })
 }
 
+// minPrefixedTokenLength is the least length of a random token after a colon. A shorter part can be a name such as PayoutEUR-.
+const minPrefixedTokenLength = 20
+
 // CheckMissingID refuses an ID that a program has built from a missing value. Every such payout
 // gets the same ID, so a later debt with equal fields counts as a retry, and is never paid.
 func CheckMissingID(id string) error {
 	isFiller := len(id) >= len("XXX") && strings.Trim(id, "0Xx{-}") == ""
 	// PHP, Ruby and the shell format a missing value as nothing, which leaves only the prefix.
-	lastPart := id[strings.LastIndexByte(id, ':')+1:] // No random token has a colon.
-	isBarePrefix := strings.TrimRight(id, "-_:/") != id && (!hasIrregularPart(lastPart) || !strings.ContainsFunc(lastPart, unicode.IsDigit) && !isRandomToken(lastPart))
+	token := id
+	if lastPart := id[strings.LastIndexByte(id, ':')+1:]; len(lastPart) >= minPrefixedTokenLength || lastPart == "" {
+		token = lastPart
+	}
+	isBarePrefix := strings.TrimRight(id, "-_:/") != id && (!hasIrregularPart(token) || !strings.ContainsFunc(token, unicode.IsDigit) && !isRandomToken(token))
 	switch {
 	case isFiller, account.IsPlaceholder(id):
 		return newChangedIDError(id, "marks a missing value")

@@ -26,11 +26,13 @@ func TestApprovalRequestRefusesWhatSigningRefuses(t *testing.T) {
 		"other key":                      {rows: "a,other,1,EUR,Ann,,first\n", expectedText: `replaces is "first"`},
 		"cancelled":                      {rows: "a,k,1,EUR,Bob,,\n", lookupCode: client.CodeCancelled, expectedText: `line 2: request_id "a" with key_id "k": cancelled`},
 		"conflict":                       {rows: "first,k,2,EUR,Ann,,\n", expectedText: "logged with another payout"},
+		"archived first payout":          {rows: "a,k,1,EUR,Ann,,archived\n"},
 		"failed lookup":                  {rows: "a,k,1,EUR,Bob,,\n", lookupCode: client.CodeUnavailable, expectedText: "look up the rows"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, signer := newFixture(t, 0), newSignerWithLog(t, columns+logged)
 			f.Signer, f.RetryTimeout, f.AcceptedValues, signer.lookupCode = signer, time.Millisecond, []string{c.acceptedValue}, c.lookupCode
+			signer.archivedID = "archived"
 			f.writeFile(f.InputPath, columns+c.rows)
 			_, err := WriteApprovalRequest(t.Context(), f.Options, func(context.Context) (protocol.Digest, error) { return protocol.Digest{1}, nil })
 			if c.expectedText == "" {

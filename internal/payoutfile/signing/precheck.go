@@ -72,10 +72,13 @@ func (r *signingRun) checkRow(ctx context.Context, row *batchRow, payout *receip
 			err = payout.CheckReplacesMessage(first.Message)
 		}
 		row.replaced, row.replacedErr = first, nil
-		if err != nil {
+		switch {
+		case r.isApprovalRequest && err != nil && client.AsError(err).Code == client.CodeArchived:
+			// Only the run that signs has the earlier output, and it makes these checks.
+		case err != nil:
 			row.replaced, row.replacedErr = nil, fmt.Errorf("replaces is %q: %w", payout.Replaces, err)
 			reason = cmp.Or(reason, fmt.Errorf("replaces is %q, and the row was not sent: %w", payout.Replaces, err))
-		} else if !slices.Contains(r.options.AcceptedValues, payout.Replaces) {
+		case !slices.Contains(r.options.AcceptedValues, payout.Replaces):
 			debtReason := checkSameDebt(first.Message, payout)
 			if receipt.IsPrivate(first.Message) {
 				if debtReason, err = r.checkSameInstruction(ctx, first, payout); err != nil {

@@ -110,13 +110,8 @@ func TestEndOfLaterSubmissionsAdmitsNoEarlierEnvelope(t *testing.T) {
 func TestEnvelopeThatWaitedUntilItsCallerLeavesIsSubmittedOnlyOnceAPeerHasIt(t *testing.T) {
 	const envelopeCount = 12
 	f := startFixture(t)
-	flooder, admittedCount := f.startYielding(t, envelopeCount-1)
-	// The first lifetime shows that the client's clock is not slow, however long the earlier envelopes were in transit.
-	for i, lifetime := range []time.Duration{protocol.DefaultEnvelopeLifetime + 10*time.Second, mempool.MinAwaitedLifetime} {
-		builder := protocol.NewEnvelopeBuilder("backend")
-		builder.AddRequest("id", "key", []byte("m"))
-		flooder.sendSubmit(uint64(envelopeCount-1+i), builder.Sign(f.log.Genesis.ClusterID(), time.Now().Add(lifetime), protocoltest.DeriveKey("backend")))
-	}
+	flooder, admittedCount := f.startYielding(t, envelopeCount)
+	flooder.sendSubmit(envelopeCount, f.signWithLifetime(1, staleLifetime).Bytes)
 	flooder.exchangePing()
 	relaytest.WaitUntil(t, "all submissions have started", func() bool { return f.countWaiters() == envelopeCount+1 })
 	time.Sleep(4 * yieldInterval)
@@ -136,29 +131,57 @@ func TestEnvelopeThatWaitedUntilItsCallerLeavesIsSubmittedOnlyOnceAPeerHasIt(t *
 	relaytest.WaitUntil(t, "the last envelope is submitted", func() bool { return admittedCount+len(f.submitted) == envelopeCount+1 })
 }
 
+// staleLifetime is that of an envelope whose caller is about to leave, even if its clock is slow.
+const staleLifetime = mempool.MinAwaitedLifetime - protocol.MaxClockSkew
+
+func (f *fixture) signWithLifetime(requestCount int, lifetime time.Duration) *protocol.Envelope {
+	builder := protocol.NewEnvelopeBuilder("backend")
+	for index := range requestCount {
+		builder.AddRequest(strconv.Itoa(index), "key", make([]byte, protocol.MaxMessageSize))
+	}
+	return assert.RequireValue(protocol.ParseEnvelope(builder.Sign(f.log.Genesis.ClusterID(), time.Now().Add(lifetime), protocoltest.DeriveKey("backend"))))
+}
+
+// sendUntilYielding returns once some of envelopeCount copies of envelope wait for the grant. Their IDs start at 0.
+func (f *fixture) sendUntilYielding(flooder client, envelopeCount int, envelope *protocol.Envelope) {
+	f.addSaturatedClient()
+	waiterCount := f.countWaiters() + envelopeCount
+	for id := range uint64(envelopeCount) {
+		flooder.sendCostlySubmit(id, envelope)
+	}
+	relaytest.WaitUntil(f.t, "all submissions have started", func() bool { return f.countWaiters() == waiterCount })
+	time.Sleep(4 * yieldInterval)
+	if len(f.submitted) == envelopeCount {
+		f.t.Fatal("no envelope waits for the grant")
+	}
+}
+
 // With a slow clock, a new envelope has as little lifetime as one whose caller is about to leave.
 func TestWaitingEnvelopesOfASlowClockAreSubmitted(t *testing.T) {
 	const envelopeCount = 12
 	f := startFixture(t)
-	f.addSaturatedClient()
-	flooder, builder := f.dialAs("backend"), protocol.NewEnvelopeBuilder("backend")
-	for index := range floodRequestCount {
-		builder.AddRequest(strconv.Itoa(index), "key", make([]byte, protocol.MaxMessageSize))
-	}
-	envelope := assert.RequireValue(protocol.ParseEnvelope(builder.Sign(f.log.Genesis.ClusterID(), time.Now().Add(mempool.MinAwaitedLifetime), protocoltest.DeriveKey("backend"))))
-	for id := range uint64(envelopeCount) {
-		flooder.sendCostlySubmit(id, envelope)
-	}
-	relaytest.WaitUntil(t, "all submissions have started", func() bool { return f.countWaiters() == envelopeCount })
-	time.Sleep(4 * yieldInterval)
-	if count := len(f.submitted); count == envelopeCount {
-		t.Fatal("no envelope waits for the grant")
-	}
+	// The clock was correct for the connection's first envelope.
+	flooder := f.dialAs("backend")
+	flooder.sendSubmit(envelopeCount, f.buildRequests("backend", 1).Bytes)
+	<-f.submitted
+	f.sendUntilYielding(flooder, envelopeCount, f.signWithLifetime(floodRequestCount, mempool.MinAwaitedLifetime))
 	for id := range uint64(envelopeCount) {
 		relaytest.WaitUntil(t, "the next envelope is submitted", func() bool { return len(f.submitted) > 0 })
 		<-f.submitted
 		flooder.sendRelease(id)
 	}
+}
+
+func TestStaleEnvelopesDoNotDelayAFreshOne(t *testing.T) {
+	const envelopeCount = 24
+	f := startFixture(t)
+	flooder := f.dialAs("backend")
+	f.sendUntilYielding(flooder, envelopeCount, f.signWithLifetime(floodRequestCount, staleLifetime))
+	for id := range uint64(4) {
+		flooder.sendRelease(id)
+	}
+	flooder.sendSubmit(envelopeCount, f.buildRequests("backend", 1).Bytes)
+	relaytest.WaitUntil(t, "the fresh envelope is submitted", func() bool { return len(f.submitted) > 0 && len((<-f.submitted).Requests) == 1 })
 }
 
 func (f *fixture) countWaiters() (count int) {

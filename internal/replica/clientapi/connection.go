@@ -27,8 +27,6 @@ type connection struct {
 	runningSubmissionCount atomic.Int32
 	// lastYielded is submission.yielded of the latest submission. It belongs to the receiving goroutine.
 	lastYielded chan struct{}
-	// longestLifetime is that of a submission at its arrival, at most the default one. It belongs to the receiving goroutine.
-	longestLifetime time.Duration
 
 	mutex       sync.Mutex // guards submissions
 	submissions map[uint64]*submission

@@ -2,6 +2,7 @@ package clientapi
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,6 +18,8 @@ const (
 	maxResponseSize = 3 * protocol.MaxMessageSize
 	// yieldInterval separates the checks of a submission that exceeds its client's grant.
 	yieldInterval = 25 * time.Millisecond
+	// staleInterval replaces it once the submission waits only for a peer.
+	staleInterval = time.Second
 )
 
 func (s *Server) registerCreditMetrics() {
@@ -39,31 +42,33 @@ func (c *connection) openTicket(envelope *protocol.Envelope, responseByteCount u
 	return c.credits.OpenTicket(time.Now(), requestCount, len(envelope.Bytes)+min(int(responseByteCount), requestCount*maxResponseSize))
 }
 
-// computeStaleTime corrects for a slow clock of the client, which shortens the lifetime of all its envelopes.
-func (c *connection) computeStaleTime(envelope *protocol.Envelope) time.Time {
-	notAfter := time.UnixMilli(int64(envelope.NotAfterMS))
-	c.longestLifetime = max(c.longestLifetime, min(time.Until(notAfter), protocol.DefaultEnvelopeLifetime))
-	return notAfter.Add(protocol.DefaultEnvelopeLifetime - c.longestLifetime - mempool.MinAwaitedLifetime)
-}
-
 // yieldToOthers waits while running exceeds its client's grant and others lack capacity. It ends the wait once a
 // peer has taken the envelope, which this party would otherwise fetch. It fails if ctx ends meanwhile.
 //
 // An envelope that has waited until its caller is about to leave waits only for a peer. In an overload
 // the log would otherwise order nothing but envelopes whose calls end before they are signed.
 func (c *connection) yieldToOthers(ctx context.Context, running *submission, decided <-chan *decision) error {
-	defer close(running.yielded)
+	markYielded := sync.OnceFunc(func() { close(running.yielded) })
+	defer markYielded()
 	mustYield := func() bool { return running.ticket != nil && len(decided) == 0 && running.ticket.MustYield(time.Now()) }
 	if !mustYield() {
 		return nil
 	}
 	acknowledged, stopWatching := c.server.config.WatchEnvelope(running.envelope.Digest)
 	defer stopWatching()
-	isStale := func() bool { return ctx.Err() != nil || time.Now().After(running.staleAt) }
+	// The expiry also shows a wait in the sockets, but comes from a clock that may be slow.
+	lifetime := min(time.Until(time.UnixMilli(int64(running.envelope.NotAfterMS)))+protocol.MaxClockSkew, protocol.DefaultEnvelopeLifetime)
+	staleAt := time.Now().Add(lifetime - mempool.MinAwaitedLifetime)
+	isStale := func() bool { return ctx.Err() != nil || time.Now().After(staleAt) }
 	// Only the oldest waiting submission of a connection polls. Hundreds would keep consensus from a processor.
 	for previousYielded := running.previousYielded; mustYield() || len(decided) == 0 && isStale(); {
 		var poll <-chan time.Time
-		if previousYielded == nil {
+		if isStale() {
+			// It no longer holds up the connection's later envelopes, whose callers still wait.
+			running.ticket.MarkOld()
+			markYielded()
+			poll = time.After(staleInterval)
+		} else if previousYielded == nil {
 			poll = time.After(yieldInterval)
 		}
 		select {

@@ -42,10 +42,8 @@ type submission struct {
 	// signing and ticket are nil unless the envelope is an unrevoked submitter's.
 	signing *relay.Submission
 	ticket  *credit.Ticket
-	// yielded is closed when yieldToOthers returns. previousYielded is that of the connection's previous submission, or nil.
+	// yielded is closed when yieldToOthers returns, or waits only for a peer. previousYielded is that of the connection's previous submission, or nil.
 	yielded, previousYielded chan struct{}
-	// staleAt is when the envelope's caller is about to leave, by this party's clock.
-	staleAt time.Time
 	// isOld is set once the client has been told that the envelope waits for old entries.
 	isOld atomic.Bool
 }
@@ -108,7 +106,7 @@ func (c *connection) openSubmission(submit *wire.Submit) error {
 
 	ctx, cancel := context.WithCancelCause(c.conn.Context())
 	opened := &submission{id: submit.SubmissionId, envelope: envelope, cancel: cancel, yielded: make(chan struct{}), previousYielded: c.lastYielded}
-	c.lastYielded, opened.staleAt = opened.yielded, c.computeStaleTime(envelope)
+	c.lastYielded = opened.yielded
 	if c.submitterID != "" && envelope.Kind.HasSubmitter() {
 		opened.ticket = c.openTicket(envelope, submit.ResponseByteCount)
 		opened.signing = relay.NewSubmission(ctx, envelope, opened.ticket)
