@@ -299,12 +299,13 @@ func (a *admission) endOverloadsInStall(now time.Time) {
 	}
 }
 
-// detectReadOverload begins an overload of a flood of reads that writes confine to their reserve. That is so
-// small a part of the grant that their queue would reach maxWait before it has grown by a grant.
+// detectReadOverload begins an overload of a flood of reads that an overload of writes confines to their reserve. That is so
+// small a part of the grant that their queue would reach maxWait before it has grown by a grant. The backlog of a stall confines them only until it has drained.
 func (a *admission) detectReadOverload(now time.Time) {
 	queue := &a.queues[classRead]
 	isStalled := a.isRecovering || now.Sub(a.answeredAt) >= maxAnswerGap || queue.excess < queue.load.getCost()/2
-	if isStalled || a.areReadsModerate() || !a.areReadsConfined() {
+	areWritesOverloaded := a.isOverloaded(now, &a.queues[classWrite]) || a.isOverloaded(now, &a.queues[classLargeWrite])
+	if isStalled || !areWritesOverloaded || a.areReadsModerate() || !a.areReadsConfined() {
 		return
 	}
 	maxReadWait := health.ResponseTimeout

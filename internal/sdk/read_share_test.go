@@ -67,3 +67,16 @@ func TestStallCausesNoRefusalOfReads(t *testing.T) {
 		}
 	}
 }
+
+func TestShortStallCausesNoRefusalOfManyReads(t *testing.T) {
+	for _, stall := range []time.Duration{time.Second, 2 * time.Second} {
+		m := newQueueModel(1)
+		m.readDelay, m.readCost, m.clients[0].rates[classRead] = 2*m.roundTrip, 2, 1200
+		m.runWrites(3*time.Second, 10_000, 20_000)
+		m.runLoad(stall, 0)
+		m.runLoad(10*time.Second, 20_000)
+		if reads := m.getResults(classRead); reads.refusalCount != 0 {
+			t.Errorf("after a stall of %v, %d reads are refused, expected none", stall, reads.refusalCount)
+		}
+	}
+}

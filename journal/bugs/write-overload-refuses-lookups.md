@@ -18,6 +18,9 @@ The first version of that rule refused 108 calls of a stall's backlog, which `Te
 **Results.** No lookup was refused or took over 3 s in three runs. The worst p99 of 6 s was 1.9, 2.3 and 2.5 s, which is above the 0.43 s of a second gateway, and was not traced.
 The batches got 169,000 to 186,000 receipts, against 174,000 to 221,000, on a busy machine.
 
+**A regression.** A tester then stalled the cluster twice for 2 s at 10,000 payouts and 1,200 lookups a second, and over 5,000 lookups were refused. The stall's backlog had counted as a flood beside confining writes.
+The early refusal now needs an overload of the writes, and that case has no refusal (`TestShortStallCausesNoRefusalOfManyReads`). Nearer to the capacity, the model still refuses lookups after a stall, by the older rule for a growing queue.
+
 **Cost.** Just above the limit of the rate, fewer lookups are answered than just below it.
 
 **Tests.** `TestOverloadOfWritesNeitherRefusesNorDelaysModerateReads`, `TestExcessReadsBesideAnOverloadOfWritesAreRefusedInTime` and `TestModerateReadsAreServedAfterTheirOwnOverload` failed without the fix.
