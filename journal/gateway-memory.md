@@ -86,3 +86,5 @@ On saturated cores the runtime caps the collector's CPU time, and then lets the 
 - **A limit on one JSON value** would refuse a whole batch for one oversized message, and smaller values make as much garbage for each byte. Not built.
 - **Keeping the charge until the next collection** would block large calls at a gateway that is too idle to collect. Not built.
 - **Measuring the process** was built. After each 32 KiB of a body, the call compares the runtime's memory with 1,948 MiB, of which the ballast is never resident. Above that it is refused, and starts a collection. A single request is too small to be checked.
+
+**The question for a machine of its own:** does the gateway survive a limit of 2 GiB on its control group, which also counts its socket buffers?
