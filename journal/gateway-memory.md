@@ -88,3 +88,12 @@ On saturated cores the runtime caps the collector's CPU time, and then lets the 
 - **Measuring the process** was built. After each 32 KiB of a body, the call compares the runtime's memory with 1,948 MiB, of which the ballast is never resident. Above that it is refused, and starts a collection. A single request is too small to be checked.
 
 **The question for a machine of its own:** does the gateway survive a limit of 2 GiB on its control group, which also counts its socket buffers?
+
+It does. `f6f92849` ran in a control group (version 1) of 2 GiB without swap, on eight cores. No run reached the limit.
+
+| Load, in two runs each | Peak of the group, MiB | Its TCP buffers, which that version counts apart |
+|---|---|---|
+| 9,000 idle HTTP/2 connections that had carried large bodies | 1,678 and 1,725 | 3 and 3 |
+| 15,000 idle connections, and 480 callers with lookups during a stall | 1,721 and 1,675 | 10 and 8 |
+
+The second load had 18,500 connections elsewhere, but that machine had only 16,384 ephemeral ports. The very large values and the stalled uploads were not run under the limit.
