@@ -181,9 +181,9 @@ func (l *Ledger) startRun(ctx context.Context, options *AcceptOptions, result *R
 		result.Batches, err = l.listBookableBatches(options.LastBatch)
 	}
 	// A batch that an earlier run has stated to be booked is not paid by this listing.
-	unbooked := l.batches[l.lastBooked-l.batches[0].Number+1:]
-	if err == nil && slices.ContainsFunc(unbooked, func(batch batchInfo) bool { return batch.minReturnSize <= view.openedSize }) {
-		err = l.commitRecords(record{Listed: &listing{l.lastBooked + 1, view.openedSize}})
+	unbooked, listed := l.batches[l.lastBooked-l.batches[0].Number+1:], &listing{l.lastBooked + 1, view.openedSize}
+	if err == nil && slices.ContainsFunc(unbooked, func(batch batchInfo) bool { return batch.minReturnSize < listed.computeMinReturnSize(true) }) {
+		err = l.commitRecords(record{Listed: listed})
 	}
 	if err != nil {
 		view.closeLog()

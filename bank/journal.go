@@ -205,13 +205,8 @@ func (j *journal) applyRecord(next *record) {
 	}
 }
 
-// addListing bounds the returns that follow the listing. A return at the listing's own log size cannot precede the
-// run that writes the batch. It can precede a run that lists the batch again, because that may run on a backup.
 func (j *journal) addListing(next *record) {
-	minReturnSize := next.Listed.LogSize
-	if next.Batch == nil {
-		minReturnSize++
-	}
+	minReturnSize := next.Listed.computeMinReturnSize(next.Batch == nil)
 	for number := next.Listed.FirstBatch; number <= j.getLastBatch(); number++ {
 		batch := j.getBatch(number)
 		batch.minReturnSize = max(batch.minReturnSize, minReturnSize)

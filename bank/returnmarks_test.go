@@ -1,14 +1,19 @@
 package bank
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/suite"
 )
 
 func (b *testBank) formatReturnMarks(requestIDs ...string) (marks string) {
@@ -164,6 +169,46 @@ func TestErasedMarkPaysNoDebtTwice(t *testing.T) {
 		}
 		recovered.checkOutcome(lost.signReplacement("replacement", stopped), "has no recorded return")
 	}
+}
+
+// The recovered ledger lists the stopped payout while it cannot learn the log's size.
+func TestListingWithoutAQuorumPaysNoDebtTwice(t *testing.T) {
+	for _, hasBatch := range []bool{true, false} {
+		lost := newService(t).createBank(t, ownBank, ownKeys)
+		recovered, stopped := lost.copyLedger(), lost.signPayout("stopped")
+		assert.RequireValue(lost.acceptExactly(AcceptOptions{}, stopped))
+		if hasBatch {
+			recovered = lost.copyLedger()
+		}
+		lost.signPayout("later")
+		logSize := assert.RequireValue(lost.returnWithOptions(0, ReturnOptions{}, "stopped"))
+		assert.RequireNoError(t, recovered.useLedger(func(ledger *Ledger) error {
+			ledger.fetchState = func(_ context.Context, policy *receipt.Policy, _ time.Time, _ logclient.Options) (*logclient.CurrentState, error) {
+				return &logclient.CurrentState{Policy: policy}, errors.New("no quorum")
+			}
+			_, err := ledger.Accept(t.Context(), bytes.NewReader(formatReceipts(stopped)), AcceptOptions{AllowWithoutQuorum: true})
+			return err
+		}))
+		assert.RequireValue(recovered.returnWithOptions(0, ReturnOptions{LogSize: logSize}, "stopped"))
+		recovered.checkOutcome(lost.signReplacement("replacement", stopped), "has no recorded return")
+	}
+}
+
+// The log has no new entry between the lost return and the new one.
+func TestNewReturnDoesNotSatisfyTheMarkOfALostOne(t *testing.T) {
+	lost := newService(t).createBank(t, ownBank, ownKeys)
+	assert.RequireValue(lost.acceptExactly(AcceptOptions{}, lost.signPayout("stopped"), lost.signPayout("other")))
+	recovered := lost.copyLedger()
+	assert.RequireValue(lost.recordReturn("stopped"))
+	assert.RequireValue(recovered.recordReturn("other"))
+	options := AcceptOptions{HistoryHash: lost.formatReturnMarks("stopped") + recovered.formatReturnMarks("other"), UnbookedBatches: []int{1}}
+	suite.ExpectFailure(t, suite.KnownBug{Name: "bank-new-return-meets-lost-mark"}, func() error {
+		result, err := recovered.acceptExactly(options)
+		if errors.Is(err, ErrMissingReturns) {
+			return nil
+		}
+		return fmt.Errorf("the ledger lists %q, expected ErrMissingReturns", readListedIDs(assert.RequireValue(result, err).Batches))
+	})
 }
 
 // The second listing is the ledger's own, and the payout came back after its booking.

@@ -101,7 +101,7 @@ func (l *Ledger) RecordReturnsWithOptions(ctx context.Context, options ReturnOpt
 			if paid.batch <= l.lastBooked {
 				// The return has lapsed already, but the payment system's mark counts it.
 				records = append(records, record{OtherSize: &statedReturn{requestID, options.LogSize}})
-				lapses = append(lapses, fmt.Errorf("request_id %q was paid after its return, as far as this ledger can tell: it has listed the payout since the log reached size %d, and its batch %d is booked; "+
+				lapses = append(lapses, fmt.Errorf("request_id %q was paid after its return, as far as this ledger can tell: it may have listed the payout since the log reached size %d, and its batch %d is booked; "+
 					"its replacement could pay twice, so recall the payment, and record a return without --log-size only when the money is back; any other returns are recorded", requestID, options.LogSize, paid.batch))
 				continue
 			}

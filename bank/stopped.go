@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -40,9 +41,22 @@ type omission struct {
 }
 
 // listing is the journal's record that a run has handed over FirstBatch and all later batches when the log had LogSize entries.
+// That is 0 for a run without a quorum.
 type listing struct {
 	FirstBatch int    `json:"first_batch"`
 	LogSize    uint64 `json:"log_size"`
+}
+
+// computeMinReturnSize bounds the returns that follow the listing. A return at the listing's own log size cannot precede the
+// run that writes the batch. It can precede a run that lists the batch again, because that may run on a backup.
+func (l *listing) computeMinReturnSize(isRepeated bool) uint64 {
+	switch {
+	case l.LogSize == 0:
+		return math.MaxUint64
+	case isRepeated:
+		return l.LogSize + 1
+	}
+	return l.LogSize
 }
 
 // stopReasons maps the request ID of each stopped payout of one batch to the reason, which completes "is".

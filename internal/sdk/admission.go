@@ -125,7 +125,9 @@ type admission struct {
 	readRate float64
 	// answeredAt is the time of the latest answer, and decidedAt that of the latest call of decideCalls.
 	answeredAt, decidedAt time.Time
-	queues                [classCount]waitQueue
+	// busySince is when a call last found none waiting or in flight, and stalledAt the latest time of a stall.
+	busySince, stalledAt time.Time
+	queues               [classCount]waitQueue
 	// decided holds the calls whose verdicts decideCalls has not yet returned.
 	decided []*call
 }
@@ -146,6 +148,8 @@ func (a *admission) getWaiting() (total load) {
 	}
 	return total
 }
+
+func (a *admission) isIdle() bool { return a.getInFlight() == load{} && a.getWaiting() == load{} }
 
 // getSpentCredits returns the cost of the work in flight.
 func (a *admission) getSpentCredits() float64 {
@@ -230,6 +234,9 @@ func (a *admission) recordVerdict(decided *call, given verdict) {
 func (a *admission) enqueueCall(now time.Time, arrived *call) {
 	class := arrived.getClass()
 	queue := &a.queues[class]
+	if a.isIdle() {
+		a.busySince = now
+	}
 	if class == classRead {
 		a.readRate += arrived.load.getCost() / readDecayTime.Seconds()
 	}
@@ -299,13 +306,18 @@ func (a *admission) endOverloadsInStall(now time.Time) {
 	}
 }
 
-// detectReadOverload begins an overload of a flood of reads that an overload of writes confines to their reserve. That is so
-// small a part of the grant that their queue would reach maxWait before it has grown by a grant. The backlog of a stall confines them only until it has drained.
+// detectReadOverload begins an overload of a flood of reads that writes confine to their reserve. That is so
+// small a part of the grant that their queue would reach maxWait before it has grown by a grant.
+// The backlog of a stall confines them only until it has drained, so that counts only beside an overload of writes.
 func (a *admission) detectReadOverload(now time.Time) {
+	if min(now.Sub(a.answeredAt), now.Sub(a.busySince)) >= maxAnswerGap && !a.isIdle() {
+		a.stalledAt = now
+	}
 	queue := &a.queues[classRead]
 	isStalled := a.isRecovering || now.Sub(a.answeredAt) >= maxAnswerGap || queue.excess < queue.load.getCost()/2
 	areWritesOverloaded := a.isOverloaded(now, &a.queues[classWrite]) || a.isOverloaded(now, &a.queues[classLargeWrite])
-	if isStalled || !areWritesOverloaded || a.areReadsModerate() || !a.areReadsConfined() {
+	hasStallBacklog := !areWritesOverloaded && now.Sub(a.stalledAt) < a.maxWait
+	if isStalled || hasStallBacklog || a.areReadsModerate() || !a.areReadsConfined() {
 		return
 	}
 	maxReadWait := health.ResponseTimeout

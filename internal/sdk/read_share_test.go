@@ -3,6 +3,8 @@ package sdk
 import (
 	"testing"
 	"time"
+
+	"github.com/purlane/custody/internal/protocol"
 )
 
 func TestOverloadOfWritesNeitherRefusesNorDelaysModerateReads(t *testing.T) {
@@ -77,6 +79,25 @@ func TestShortStallCausesNoRefusalOfManyReads(t *testing.T) {
 		m.runLoad(10*time.Second, 20_000)
 		if reads := m.getResults(classRead); reads.refusalCount != 0 {
 			t.Errorf("after a stall of %v, %d reads are refused, expected none", stall, reads.refusalCount)
+		}
+	}
+}
+
+// The writers keep a constant queue, which is no overload, and yet leave the reads no spare capacity.
+func TestExcessReadsBesideClosedLoopWritersAreRefusedInTime(t *testing.T) {
+	const capacity, waitingCount = 12_000, 2000
+	m := newQueueModel(1)
+	client := m.clients[0]
+	for step := range 2000 {
+		for client.admission.queues[classWrite].load.requestCount < waitingCount {
+			m.addCall(client, protocol.KindRequests, callLoad)
+		}
+		if step == 1000 {
+			client.rates[classRead] = 900
+		}
+		m.runLoad(10*time.Millisecond, capacity)
+		if waitDuration := client.admission.queues[classRead].getLongestWait(m.now); waitDuration > 2100*time.Millisecond {
+			t.Fatalf("a read has waited for %v, expected at most 2.1s", waitDuration)
 		}
 	}
 }

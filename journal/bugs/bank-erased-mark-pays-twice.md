@@ -19,6 +19,9 @@ The second listing at that size was not even recorded.
 **Two more finds** came from a third model. A run recorded its listing only if the first unbooked batch needed that, so the last of three was still paid twice. It now looks at all of them.
 And a backup that knew of the booking refused the repeated return, which the mark counts, so the ledger stopped. The command still exits with 1, but counts that return and records the others (`TestRefusedRepetitionOfAReturnMeetsItsMark`).
 
+**A run without a quorum** recorded no size, so a fourth model got the debt paid twice in a busy log too. No repeated return now counts as later than such a listing (`TestListingWithoutAQuorumPaysNoDebtTwice`).
+After a restore, a return from such a batch must therefore be recorded as a new one.
+
 **What remains, and why.** The stopped payout itself is still paid, once. The restored ledger's run gets the same files, options and log as at a bank that has stopped nothing and has booked one of two batches, and must list the payout there.
 The test shows those inputs. `bank export` has no input from the payment system at all, so it cannot check a mark either. These options were judged from the code:
 

@@ -19,7 +19,9 @@ The first version of that rule refused 108 calls of a stall's backlog, which `Te
 The batches got 169,000 to 186,000 receipts, against 174,000 to 221,000, on a busy machine.
 
 **A regression.** A tester then stalled the cluster twice for 2 s at 10,000 payouts and 1,200 lookups a second, and over 5,000 lookups were refused. The stall's backlog had counted as a flood beside confining writes.
-The early refusal now needs an overload of the writes, and that case has no refusal (`TestShortStallCausesNoRefusalOfManyReads`). Nearer to the capacity, the model still refuses lookups after a stall, by the older rule for a growing queue.
+We first required an overload of the writes, but writers in a closed loop have none, and excess lookups again waited for over 5 s (`TestExcessReadsBesideClosedLoopWritersAreRefusedInTime`).
+The early refusal now needs that overload only within 7 s of a stall, and the first case has no refusal (`TestShortStallCausesNoRefusalOfManyReads`). The closed loop passed three of four runs. In the other, beside further tests, 124 of 4,800 lookups were refused after over 5 s, probably because a gap between answers counted as a stall.
+Nearer to the capacity, the model still refuses lookups after a stall, by the older rule for a growing queue.
 
 **Cost.** Just above the limit of the rate, fewer lookups are answered than just below it.
 

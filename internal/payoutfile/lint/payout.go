@@ -65,11 +65,11 @@ const minPrefixedTokenLength = 20
 func CheckMissingID(id string) error {
 	isFiller := len(id) >= len("XXX") && strings.Trim(id, "0Xx{-}") == ""
 	// PHP, Ruby and the shell format a missing value as nothing, which leaves only the prefix.
-	token := id
-	if lastPart := id[strings.LastIndexByte(id, ':')+1:]; len(lastPart) >= minPrefixedTokenLength || lastPart == "" {
+	token, lastPart := id, id[strings.LastIndexByte(id, ':')+1:]
+	if len(lastPart) >= minPrefixedTokenLength {
 		token = lastPart
 	}
-	isBarePrefix := strings.TrimRight(id, "-_:/") != id && (!hasIrregularPart(token) || !strings.ContainsFunc(token, unicode.IsDigit) && !isRandomToken(token))
+	isBarePrefix := strings.TrimRight(id, "-_:/") != id && (!hasIrregularPart(lastPart) || !strings.ContainsFunc(lastPart, unicode.IsDigit) && !isRandomToken(token))
 	switch {
 	case isFiller, account.IsPlaceholder(id):
 		return newChangedIDError(id, "marks a missing value")

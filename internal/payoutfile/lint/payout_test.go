@@ -106,7 +106,7 @@ func TestRandomIDsAreRarelyTakenForMissingValues(t *testing.T) {
 }
 
 func TestRandomIDAfterAPrefixWithAColonHasNoObjection(t *testing.T) {
-	checkValues(t, "request_id", []string{"po:", "po:payout-", "acme:PayoutEUR-", "urn:acme:payoutUSD/", "payouts:GmbH-Lohn-"}, []string{"po:kXq_Zr-bTwYhLpAaRnQv-"})
+	checkValues(t, "request_id", []string{"po:", "po:payout-", "acme:PayoutEUR-", "urn:acme:payoutUSD/", "payouts:GmbH-Lohn-", "cus_Nf3kD9xQ2a:payout-", "b2b:PayoutEUR-"}, []string{"po:kXq_Zr-bTwYhLpAaRnQv-"})
 }
 
 func TestRandomIDThatEndsInASeparatorHasNoObjection(t *testing.T) {
