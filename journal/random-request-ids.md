@@ -72,4 +72,4 @@ A tester showed that the first rule [signed disabled rows, totals and `booking-n
 | those whose random-looking suffix has 16 | 0 and 0 | `payout-2027-01-M100234-`, and 3 of our 10 further prefixes, such as `ZUER-2027-Q1-LIEF-` |
 
 Each rate is of 10 million IDs. A prefix of codes has no shorter description than a random token that happens to have regular parts, so a threshold only trades one error for the other.
-We chose the earlier rule, whose error loses no debt. It now ignores a prefix with a colon before at least 20 characters when it looks for base64.
+We chose the earlier rule, whose error loses no debt. It now also ignores a random part before a colon.

@@ -9,6 +9,7 @@ Status: open. Rank 2.
 **Cause.** An ID that ends in a separator counts as random only if one of its parts has irregular letter case. Some random IDs have none.
 
 **Attempts.** [Three rules](../random-request-ids.md) removed nearly all of those refusals. Each let a real mistake be signed, so they are reverted: a refusal leaves an ID unused, and a wrong signature loses a debt.
-One part is fixed. After a prefix with a colon, such as `po:`, every ID without a digit had been refused, which was 1,052 in a million. That now applies only below 20 characters; without that length, a tester got `acme:PayoutEUR-` signed. A random part before the colon excuses nothing, so `cus_Nf3kD9xQ2a:payout-` is refused. `acme:MonthlyVendorPayoutEUR-` is now signed, as that name is without a colon.
+After a prefix with a colon, such as `po:`, every such ID without a digit is refused, which is 1,052 in a million. We excused those too, and then only from 20 characters on.
+Testers got `acme:PayoutEUR-` and `acme:MonthlyVendorPayoutEUR-` signed, so that is reverted as well.
 
-**Test.** `TestRandomIDThatEndsInASeparatorHasNoObjection` is expected to fail. `TestRandomIDAfterAPrefixWithAColonHasNoObjection` fails without the partial fix.
+**Test.** `TestRandomIDThatEndsInASeparatorHasNoObjection` is expected to fail. `TestPrefixAfterAColonIsNoID` has the testers' IDs.

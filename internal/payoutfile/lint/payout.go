@@ -57,19 +57,13 @@ func mayContainMarker(id string) bool {
 	return strings.ContainsAny(id, `#[<(\`) || slices.ContainsFunc(markerParts, func(part string) bool { return strings.Contains(id, part) })
 }
 
-// minPrefixedTokenLength is the least length of a random token after a colon. A shorter part can be a name such as PayoutEUR-.
-const minPrefixedTokenLength = 20
-
 // CheckMissingID refuses an ID that a program has built from a missing value. Every such payout
 // gets the same ID, so a later debt with equal fields counts as a retry, and is never paid.
 func CheckMissingID(id string) error {
 	isFiller := len(id) >= len("XXX") && strings.Trim(id, "0Xx{-}") == ""
 	// PHP, Ruby and the shell format a missing value as nothing, which leaves only the prefix.
-	token, lastPart := id, id[strings.LastIndexByte(id, ':')+1:]
-	if len(lastPart) >= minPrefixedTokenLength {
-		token = lastPart
-	}
-	isBarePrefix := strings.TrimRight(id, "-_:/") != id && (!hasIrregularPart(lastPart) || !strings.ContainsFunc(lastPart, unicode.IsDigit) && !isRandomToken(token))
+	lastPart := id[strings.LastIndexByte(id, ':')+1:] // A random part before a colon excuses nothing.
+	isBarePrefix := strings.TrimRight(id, "-_:/") != id && (!hasIrregularPart(lastPart) || !strings.ContainsFunc(lastPart, unicode.IsDigit) && !isRandomToken(id))
 	switch {
 	case isFiller, account.IsPlaceholder(id):
 		return newChangedIDError(id, "marks a missing value")

@@ -3,6 +3,7 @@ package lint
 import (
 	"encoding/base64"
 	"encoding/hex"
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -105,8 +106,20 @@ func TestRandomIDsAreRarelyTakenForMissingValues(t *testing.T) {
 	}
 }
 
-func TestRandomIDAfterAPrefixWithAColonHasNoObjection(t *testing.T) {
-	checkValues(t, "request_id", []string{"po:", "po:payout-", "acme:PayoutEUR-", "urn:acme:payoutUSD/", "payouts:GmbH-Lohn-", "cus_Nf3kD9xQ2a:payout-", "b2b:PayoutEUR-"}, []string{"po:kXq_Zr-bTwYhLpAaRnQv-"})
+func TestPrefixAfterAColonIsNoID(t *testing.T) {
+	checkValues(t, "request_id", []string{"po:", "po:payout-", "acme:PayoutEUR-", "urn:acme:payoutUSD/", "payouts:GmbH-Lohn-",
+		"cus_Nf3kD9xQ2a:payout-", "b2b:PayoutEUR-", "acme:MonthlyVendorPayoutEUR-"}, nil)
+}
+
+func TestPrefixWithIrregularLetterCaseIsNoID(t *testing.T) {
+	suite.ExpectFailure(t, suite.KnownBug{Name: "irregular-prefix-signed"}, func() error {
+		for _, id := range []string{"AirBnbPayOut-", "MonthlyVendorPayoutEUR-"} {
+			if CheckMissingID(id) == nil {
+				return fmt.Errorf("the ID %q has no objection", id)
+			}
+		}
+		return nil
+	})
 }
 
 func TestRandomIDThatEndsInASeparatorHasNoObjection(t *testing.T) {

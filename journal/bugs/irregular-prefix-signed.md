@@ -1,0 +1,13 @@
+# A prefix with irregular letter case is signed without its number
+
+Status: open. Rank 2.
+
+**Found by** models that tested the check for missing values on the real programs. `de5420b3` signed every bare prefix.
+
+**How it shows.** A backend formats `AirBnbPayOut-{number}` without the number. The ID is signed, and a later debt with equal fields counts as its retry, and is never paid.
+
+**Cause.** Irregular letter case is what excuses a random ID that ends in a separator.
+
+**Attempts.** [A rule by description length](../random-request-ids.md) caught that ID, but signed other mistakes, and is reverted. Refusing every last separator would refuse one in 32 Nano IDs.
+
+**Test.** `TestPrefixWithIrregularLetterCaseIsNoID` is expected to fail.
