@@ -53,6 +53,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [A client refused the calls that would be late, which was removed](deadline-refusal.md)
 - [Gateways of de5420b3 with batches of 16 KiB messages](released-gateways-with-large-batches.md)
 - [The envelope gap follows spare CPU time](envelope-gap.md)
+- [One session of the log key for each checkpoint](shared-log-signature.md)
 - [Bytes of the signing protocol](compact-results.md)
 - [Checkpoint signatures, and parsing them ourselves](checkpoint-signatures.md)
 
