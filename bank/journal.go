@@ -68,8 +68,8 @@ type record struct {
 	// NeedsOmission accompanies Returned, and is the payout's batch if the ledger has listed the payout since the
 	// return's position. The return lapses if that batch is booked with the payout, which is then paid.
 	NeedsOmission int `json:"needs_omission,omitzero"`
-	// OtherSize is a further log size at which the bank has stated a return that the ledger already has, or that has lapsed.
-	OtherSize *statedReturn `json:"other_size,omitzero"`
+	// LapsedReturn is the request ID of a repeated return whose payout has been booked since. It only meets that return's mark.
+	LapsedReturn string `json:"lapsed_return,omitzero"`
 	// Listed accompanies a run that hands over payouts. Versions 1 to 3 lack it.
 	Listed *listing `json:"listed,omitzero"`
 	// Position accompanies Returned and Omitted. Version 1 has only Time.
@@ -101,8 +101,8 @@ type journal struct {
 	returnedAt map[string]logPosition
 	// returnedIDs has the keys of returnedAt, and any lapsed returns, in the order of the journal.
 	returnedIDs []string
-	// hasOtherSize has each record.OtherSize and each lapsed return. They count only for marks.
-	hasOtherSize map[statedReturn]bool
+	// hasLapsedReturn has each record.LapsedReturn.
+	hasLapsedReturn map[string]bool
 	// isReturnedEarly has the returns with record.PrecedesAcceptance.
 	isReturnedEarly map[string]bool
 	// isReturnedByOmission has the returns that only an omission has recorded.
@@ -164,8 +164,8 @@ func (j *journal) applyRecord(next *record) {
 	if next.Returned != "" {
 		j.addReturn(next.Returned, next)
 	}
-	if next.OtherSize != nil {
-		j.hasOtherSize[*next.OtherSize] = true
+	if next.LapsedReturn != "" {
+		j.hasLapsedReturn[next.LapsedReturn] = true
 	}
 	if next.NeedsOmission != 0 {
 		batch := j.getBatch(next.NeedsOmission)
@@ -219,8 +219,6 @@ func (j *journal) getBatch(number int) *batchInfo { return &j.batches[number-j.b
 func (j *journal) removeLapsedReturns(batch *batchInfo) {
 	for _, requestID := range batch.lateReturnIDs {
 		if !batch.isOmitted[requestID] {
-			// The payment system keeps the return's mark until its next booking.
-			j.hasOtherSize[statedReturn{requestID, j.returnedAt[requestID].Size}] = true
 			delete(j.returnedAt, requestID)
 		}
 	}

@@ -102,7 +102,7 @@ func newLedger(directory string) *Ledger {
 		journal: journal{
 			returnedAt: map[string]logPosition{}, refusedIDs: map[familyKey]string{}, hasPendingRefusal: map[familyKey]bool{},
 			importedReplacements: map[familyKey][]string{}, isReturnedEarly: map[string]bool{}, isReturnedByOmission: map[string]bool{},
-			hasOtherSize: map[statedReturn]bool{},
+			hasLapsedReturn: map[string]bool{},
 		},
 		index:   index{directory: filepath.Join(directory, indexDirectoryName), chunkSize: defaultChunkSize},
 		getTime: time.Now, fetchState: logclient.FetchCurrentState,

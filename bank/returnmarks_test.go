@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +13,6 @@ import (
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
-	"github.com/purlane/custody/test/suite"
 )
 
 func (b *testBank) formatReturnMarks(requestIDs ...string) (marks string) {
@@ -57,7 +56,7 @@ func runStoppedHistories(t *testing.T, check func(*testing.T, *stoppedHistory)) 
 				assert.RequireValue(lost.recordReturn("stopped-2"))
 				h.replacement = lost.signReplacement("replacement", h.receipts[0])
 				if source == "new ledger" {
-					config.HistoryHash = h.options.HistoryHash + lost.formatReturnMarks("stopped-2")
+					config.HistoryHash = h.options.HistoryHash + lost.formatReturnMarks("stopped-1") + lost.formatReturnMarks("stopped-2")
 					h.recovered = assert.RequireValue(lost.createSuccessorWith(t, config))
 				}
 				check(t, h)
@@ -82,7 +81,7 @@ func (h *stoppedHistory) acceptAsUnbooked() (*Result, error) {
 
 func TestMarkStopsRecoveredLedgerUntilItHasEveryReturn(t *testing.T) {
 	runStoppedHistories(t, func(t *testing.T, h *stoppedHistory) {
-		h.options.HistoryHash += h.lost.formatReturnMarks("stopped-2")
+		h.options.HistoryHash += h.lost.formatReturnMarks("stopped-1") + h.lost.formatReturnMarks("stopped-2")
 		for _, requestID := range []string{"stopped-2", "stopped-1"} {
 			_, acceptErr := h.acceptAsUnbooked()
 			refuseErr := h.recovered.useLedger(func(ledger *Ledger) error {
@@ -110,20 +109,15 @@ func TestReturnThatIsRepeatedWithoutItsLogSizeCanBeCorrected(t *testing.T) {
 	backup := recovered.copyLedger()
 	laterSize := assert.RequireValue(recovered.returnWithOptions(0, ReturnOptions{}, "stopped"))
 	options := AcceptOptions{HistoryHash: lost.formatReturnMarks("stopped") + recovered.formatReturnMarks("stopped"), UnbookedBatches: []int{1}}
-	checkRecovery := func(b *testBank, logSizes ...uint64) {
-		for _, size := range logSizes {
-			if _, err := b.acceptExactly(options, stopped); !errors.Is(err, ErrMissingReturns) {
-				t.Fatalf("before the return at log size %d, the error is %v, expected ErrMissingReturns", size, err)
-			}
-			assert.RequireValue(b.returnWithOptions(0, ReturnOptions{LogSize: size}, "stopped"))
-		}
+	if _, err := backup.acceptExactly(options, stopped); !errors.Is(err, ErrMissingReturns) {
+		t.Fatalf("without the return, the error is %v, expected ErrMissingReturns", err)
+	}
+	for b, size := range map[*testBank]uint64{backup.copyLedger(): logSize, backup.copyLedger(): laterSize, recovered: logSize} {
+		assert.RequireValue(b.returnWithOptions(0, ReturnOptions{LogSize: size}, "stopped"))
 		if listedIDs := readListedIDs(assert.RequireValue(b.acceptExactly(options, stopped)).Batches); listedIDs != "" {
-			t.Errorf("the ledger lists %q, expected no payout", listedIDs)
+			t.Errorf("with the return at log size %d, the ledger lists %q, expected no payout", size, listedIDs)
 		}
 	}
-	checkRecovery(backup.copyLedger(), logSize, laterSize)
-	checkRecovery(backup.copyLedger(), laterSize, logSize)
-	checkRecovery(recovered, logSize)
 	recovered.checkOutcomes([]*receipt.Receipt{earlierReplacement, lost.signReplacement("later", stopped)}, "before the return", accepted)
 }
 
@@ -202,13 +196,56 @@ func TestNewReturnDoesNotSatisfyTheMarkOfALostOne(t *testing.T) {
 	assert.RequireValue(lost.recordReturn("stopped"))
 	assert.RequireValue(recovered.recordReturn("other"))
 	options := AcceptOptions{HistoryHash: lost.formatReturnMarks("stopped") + recovered.formatReturnMarks("other"), UnbookedBatches: []int{1}}
-	suite.ExpectFailure(t, suite.KnownBug{Name: "bank-new-return-meets-lost-mark"}, func() error {
-		result, err := recovered.acceptExactly(options)
-		if errors.Is(err, ErrMissingReturns) {
-			return nil
+	if _, err := recovered.acceptExactly(options); !errors.Is(err, ErrMissingReturns) {
+		t.Errorf("with the hash %s, the error is %v, expected ErrMissingReturns", options.HistoryHash, err)
+	}
+}
+
+// A bank stops payouts, restores any backup, and repeats some returns, in any order and mostly at one log size. It stores every mark.
+func TestLedgerRunsExactlyIfItHasEveryStoppedPayout(t *testing.T) {
+	runCounts := map[bool]int{}
+	for seed := range uint64(12) {
+		b, random := newService(t).createBank(t, ownBank, ownKeys), rand.New(rand.NewPCG(seed, 0))
+		var receipts []*receipt.Receipt
+		for index := range 8 {
+			receipts = append(receipts, b.signPayout(fmt.Sprint("p", index)))
 		}
-		return fmt.Errorf("the ledger lists %q, expected ErrMissingReturns", readListedIDs(assert.RequireValue(result, err).Batches))
-	})
+		assert.RequireValue(b.acceptExactly(AcceptOptions{}, receipts...))
+		backups, storedSizes, options := []*testBank{b.copyLedger()}, map[string]uint64{}, AcceptOptions{UnbookedBatches: []int{1}}
+		for step := range 20 {
+			switch requestID := receipts[random.IntN(1+step/3)].RequestID; random.IntN(8) {
+			case 0:
+				backups = append(backups, b.copyLedger())
+			case 1:
+				b = backups[random.IntN(len(backups))].copyLedger()
+			case 2:
+				b.signPayout(fmt.Sprint("later", step))
+			default:
+				storedSizes[requestID] = assert.RequireValue(b.returnWithOptions(0, ReturnOptions{LogSize: storedSizes[requestID] * random.Uint64N(2)}, requestID))
+				options.HistoryHash += b.formatReturnMarks(requestID)
+			}
+			isComplete := true
+			assert.RequireNoError(t, b.useLedger(func(ledger *Ledger) error {
+				for requestID := range storedSizes {
+					isComplete = isComplete && ledger.isReturned(requestID)
+				}
+				return nil
+			}))
+			runCounts[isComplete]++
+			result, err := b.copyLedger().acceptExactly(options)
+			if isComplete && err != nil || !isComplete && !errors.Is(err, ErrMissingReturns) {
+				t.Fatalf("seed %d, step %d: isComplete is %t, and the error is %v", seed, step, isComplete, err)
+			}
+			for requestID := range storedSizes {
+				if isComplete && strings.Contains(readListedIDs(result.Batches), requestID) {
+					t.Fatalf("seed %d, step %d: the ledger lists the stopped payout %s", seed, step, requestID)
+				}
+			}
+		}
+	}
+	if min(runCounts[false], runCounts[true]) < 40 {
+		t.Errorf("the runs by completeness are %v, expected at least 40 of each", runCounts)
+	}
 }
 
 // The second listing is the ledger's own, and the payout came back after its booking.
@@ -243,6 +280,9 @@ func TestRefusedRepetitionOfAReturnMeetsItsMark(t *testing.T) {
 	options := AcceptOptions{LastBatch: 2, HistoryHash: lost.getHistoryHash(2) + lost.formatReturnMarks("first", "second")}
 	_, err := recovered.returnWithOptions(0, ReturnOptions{LogSize: logSize}, "first", "second")
 	assert.CheckErrorText(t, err, `"first" was paid after it`)
+	if !errors.Is(err, ErrLapsedReturn) {
+		t.Errorf("the error is %v, expected ErrLapsedReturn", err)
+	}
 	assert.RequireValue(recovered.acceptExactly(options, first))
 	recovered.checkOutcomes([]*receipt.Receipt{lost.signReplacement("1", first), lost.signReplacement("2", second)}, "has no recorded return", accepted)
 }
@@ -310,8 +350,8 @@ func TestHashOfAnEarlierBatchKeepsTheMark(t *testing.T) {
 	logSize := assert.RequireValue(b.returnWithOptions(0, ReturnOptions{}, "stopped"))
 	b.now = b.now.AddDate(0, 0, 1)
 	assert.RequireValue(b.acceptExactly(AcceptOptions{UnbookedBatches: []int{2}}))
-	if first, second := b.getHistoryHash(1), b.getHistoryHash(2); first != fmt.Sprint(digits, "+2@", logSize) || len(second) != len(digits) {
-		t.Fatalf("the hashes are %s and %s, expected a mark of both returns only after the first", first, second)
+	if first, second := b.getHistoryHash(1), b.getHistoryHash(2); first != fmt.Sprintf("%s+%x@%d", digits, computeMarkDigest("stopped"), logSize) || len(second) != len(digits) {
+		t.Fatalf("the hashes are %s and %s, expected a mark of the stopped payout only after the first", first, second)
 	}
 	if _, err := backup.acceptExactly(AcceptOptions{LastBatch: 1, HistoryHash: b.getHistoryHash(1), UnbookedBatches: []int{2}}); !errors.Is(err, ErrMissingReturns) {
 		t.Errorf("the backup's error is %v, expected ErrMissingReturns", err)
@@ -360,8 +400,17 @@ func TestReturnOfABookedPayoutDoesNotSatisfyAnEarlierMark(t *testing.T) {
 	}
 }
 
+func TestCutOffMarkIsRefused(t *testing.T) {
+	const mark = "+5be1c07a92d40123456789ab@7"
+	for length := 1; length <= len(mark); length++ {
+		if _, marks, err := cutReturnMarks(mark[:length]); (err == nil) != (length == len(mark)) {
+			t.Errorf("%q has the marks %s and the error %v", mark[:length], marks, err)
+		}
+	}
+}
+
 func FuzzCutReturnMarks(f *testing.F) {
-	for _, text := range []string{"", "ab+1@2100", "+2@7+1@7+1@9", "+", "+0@1", "+-1@1", "+1@2 ", "+1@02", "+1@"} {
+	for _, text := range []string{"", "ab+5be1c07a92d4@2100", "+5be1c07a92d40123456789AB@7+5be1c07a92d4@7+5be1c07a92d4@9", "+", "+@1", "+1@2100", "+5be1c07a92d4@2 ", "+5be1c07a92d4@"} {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
@@ -372,12 +421,14 @@ func FuzzCutReturnMarks(f *testing.F) {
 		if (len(marks) > 0) != strings.Contains(text, "+") || !strings.HasPrefix(text, digits) {
 			t.Fatalf("%q has the digits %q and the marks %s", text, digits, marks)
 		}
-		for logSize, returnCount := range marks {
-			if returnCount < 1 || !strings.Contains(text+"+", fmt.Sprintf(returnMarkFormat+"+", returnCount, logSize)) {
-				t.Errorf("%q lacks the mark of %d returns at log size %d", text, returnCount, logSize)
+		for _, digests := range marks {
+			for _, id := range digests {
+				if !strings.Contains(strings.ToLower(text), fmt.Sprintf("%x", id)) {
+					t.Errorf("%q lacks the digest %x", text, id)
+				}
 			}
 		}
-		if _, reparsed, err := cutReturnMarks(marks.String()); err != nil || !maps.Equal(marks, reparsed) {
+		if _, reparsed, err := cutReturnMarks(marks.String()); err != nil || reparsed.String() != marks.String() {
 			t.Errorf("the marks %s parse as %s with the error %v", marks, reparsed, err)
 		}
 	})

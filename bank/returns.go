@@ -12,6 +12,9 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
+// ErrLapsedReturn means that a repeated return is not recorded, because its payout has been booked since. The call has recorded its other returns.
+var ErrLapsedReturn = errors.New("was paid after its return")
+
 // logPosition places a return among the entries of the log.
 type logPosition struct {
 	// Size covers every entry that had a receipt at the return. It is 0 in a journal of version 1.
@@ -52,16 +55,15 @@ func (l *Ledger) RecordReturns(requestIDs ...string) (newCount int, err error) {
 // RecordReturnsWithOptions records that accepted payouts came back or were not executed. Each
 // return permits one replacement that is logged after this call, so it asks the parties for
 // the log's size. It records all or none, and returns how many were not recorded before.
-// The exception is a repeated return whose payout has been paid since: the error names it, and the others are recorded.
+// The exception is a repeated return whose payout has been paid since: see ErrLapsedReturn.
 func (l *Ledger) RecordReturnsWithOptions(ctx context.Context, options ReturnOptions, requestIDs ...string) (newCount int, err error) {
 	if err := l.updateIndex(); err != nil {
 		return 0, err
 	}
 	requestIDs = slices.Compact(slices.Sorted(slices.Values(requestIDs)))
-	records := l.buildOtherSizeRecords(requestIDs, options.LogSize)
 	newIDs := slices.DeleteFunc(requestIDs, l.isReturned)
 	if len(newIDs) == 0 {
-		return 0, l.commitRecords(records...)
+		return 0, nil
 	}
 	logOptions := logclient.Options{EpochURLs: options.EpochURLs, Timeout: options.Timeout}
 	state, fetchErr, err := l.followLog(ctx, time.Time{}, logOptions)
@@ -79,6 +81,7 @@ func (l *Ledger) RecordReturnsWithOptions(ctx context.Context, options ReturnOpt
 		return 0, err
 	}
 	defer view.closeLog()
+	var records []record
 	var lapses []error
 	for _, requestID := range newIDs {
 		paid, err := view.findPayment(requestID, time.Time{})
@@ -99,10 +102,9 @@ func (l *Ledger) RecordReturnsWithOptions(ctx context.Context, options ReturnOpt
 			}
 		} else if options.LogSize > 0 && options.LogSize < l.getBatch(paid.batch).minReturnSize {
 			if paid.batch <= l.lastBooked {
-				// The return has lapsed already, but the payment system's mark counts it.
-				records = append(records, record{OtherSize: &statedReturn{requestID, options.LogSize}})
-				lapses = append(lapses, fmt.Errorf("request_id %q was paid after its return, as far as this ledger can tell: it may have listed the payout since the log reached size %d, and its batch %d is booked; "+
-					"its replacement could pay twice, so recall the payment, and record a return without --log-size only when the money is back; any other returns are recorded", requestID, options.LogSize, paid.batch))
+				records = append(records, record{LapsedReturn: requestID})
+				lapses = append(lapses, fmt.Errorf("request_id %q %w, as far as this ledger can tell: it may have listed the payout since the log reached size %d, and its batch %d is booked; "+
+					"its replacement could pay twice, so recall the payment, and record a return without --log-size only when the money is back; any other returns are recorded", requestID, ErrLapsedReturn, options.LogSize, paid.batch))
 				continue
 			}
 			change.NeedsOmission = paid.batch

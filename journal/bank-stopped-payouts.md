@@ -52,14 +52,25 @@ That was wrong twice: the stored hash can change before a booking, and a return 
 | Each run takes the returns, or their count, as a new option | If it is required, every bank's job breaks. If it is optional, the job that runs after a restore lacks it. |
 | The return replaces the stored hash by another of 64 digits | A new return on the restored ledger would print a hash without the lost one, and the bank would store that. |
 | A mark for each payout | It is exact, but some 14,000 stopped payouts would exceed the size of one argument. |
-| **A mark with the number of returns at a log size, appended to the hash** | Chosen. The bank's job already passes the hash, marks only accumulate until a booking, and the error names the `--log-size` to repeat. |
+| A mark with the number of returns at a log size, appended to the hash | Chosen at first. The bank's job already passes the hash, marks only accumulate until a booking, and the error names the `--log-size` to repeat. |
 
-A mark counts returns, and does not name them. So a mistyped ID that is also logged, or a new return at the same log size, can stand in for a lost one.
+Such a mark counted returns, and did not name them. So a mistyped ID that was also logged, or a new return at the same log size, could stand in for a lost one.
 At first a mark left out the returns of omissions, so that a recovery need not repeat them. [They then stood in for a lost one too](bugs/bank-omission-satisfies-mark.md).
 
 A bank may not store the mark. So the ledger also compares a repeated return with the log's size at the payout's last listing. Refusing every earlier return would have been simpler,
 but an operator may run `accept` first to test the backup, and must then still be able to stop the payout. So the return is recorded, and lapses if the batch is booked with the payout.
 Equal sizes must pass unless [the run listed the batch again](bugs/bank-erased-mark-pays-twice.md): in a quiet log, a correct recovery of a booked and returned payout has the same journal. The known issues state that remainder.
+
+## Marks that name their payouts
+
+Three bugs came from the counts, so rejecting the exact mark for its size had been the wrong trade. Again only the last option was built.
+
+| Option | Why not, or why |
+|---|---|
+| The count, with one digest of all returns at the size | The ledger may have further returns at that size, in another order, so it would have to search its subsets. |
+| Each mark counts only its command's new returns, with a tag, and the counts add up | A return that two histories record in different groups gives a sum that no ledger can meet. |
+| `bank return` takes the stored hash, and refuses a new return first | Every script that records a return would break. |
+| **A digest of 48 bits for each stopped payout** | Chosen. It is exact and needs no state for sizes. A file takes the marks that exceed one argument. |
 
 ## How a run finds the void payouts
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,9 @@ import (
 	"regexp"
 	"runtime"
 	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/purlane/custody/bank"
 	"github.com/purlane/custody/internal/platform/heap"
@@ -74,21 +78,21 @@ func readKeyList(ctx context.Context, path string) (*bank.KeyList, error) {
 }
 
 type bankInitCommand struct {
-	Ledger            ledgerFlags  `embed:""`
-	Policy            string       `required:"" placeholder:"FILE" help:"The cluster's trust policy, policy.txt. The ledger follows later changes of membership."`
-	Bank              string       `required:"" placeholder:"NAME" help:"The name that payouts for this bank have in executing_bank."`
-	KeyList           keyListFlags `embed:""`
-	Paid              string       `required:"" xor:"history" placeholder:"FILE" help:"The request IDs that the bank has already paid, one a line. A line may also be a payout message, and must be for a replacement. Keep the file."`
-	VerbatimIDs       bool         `name:"verbatim-ids" help:"State that each line of --paid is exactly one ID, even if it looks quoted or like a row of a table."`
-	FirstLedger       bool         `help:"State that the payment system has never booked a batch, although --paid has messages of payouts that replace nothing."`
-	NoEarlierPayments bool         `required:"" xor:"history" help:"State that the bank has paid no payout of this log before its first ledger."`
-	Booked            string       `and:"successor" placeholder:"FILE" help:"To succeed a lost ledger: the lines of all batches that the payment system has booked, in any order, including omitted payouts. Give --paid or --no-earlier-payments as for the first ledger."`
-	LastBatch         int          `and:"successor" placeholder:"N" help:"To succeed a lost ledger: the last batch that the payment system has booked. The next one is N+1."`
-	HistoryHash       string       `xor:"hash" placeholder:"HEX" help:"To succeed a lost ledger: the history hash of that batch, from the payment system. The command verifies --paid, --booked, --refused and --keys against it."`
-	NoHistoryHash     bool         `xor:"hash" help:"State that there is no such hash, or that an earlier version wrote that batch, and that you have checked the files yourself. The journal records it."`
-	Refused           string       `xor:"refusals" placeholder:"FILE" help:"To succeed a lost ledger: the receipts of all refusals up to that batch."`
-	NoRefusals        bool         `xor:"refusals" help:"State that the lost ledger had no refusal. --no-history-hash needs this or --refused."`
-	KeysChanged       bool         `help:"State that --keys is a later list than the one that the history hash covers. The first run then lists an empty batch."`
+	Ledger            ledgerFlags     `embed:""`
+	Policy            string          `required:"" placeholder:"FILE" help:"The cluster's trust policy, policy.txt. The ledger follows later changes of membership."`
+	Bank              string          `required:"" placeholder:"NAME" help:"The name that payouts for this bank have in executing_bank."`
+	KeyList           keyListFlags    `embed:""`
+	Paid              string          `required:"" xor:"history" placeholder:"FILE" help:"The request IDs that the bank has already paid, one a line. A line may also be a payout message, and must be for a replacement. Keep the file."`
+	VerbatimIDs       bool            `name:"verbatim-ids" help:"State that each line of --paid is exactly one ID, even if it looks quoted or like a row of a table."`
+	FirstLedger       bool            `help:"State that the payment system has never booked a batch, although --paid has messages of payouts that replace nothing."`
+	NoEarlierPayments bool            `required:"" xor:"history" help:"State that the bank has paid no payout of this log before its first ledger."`
+	Booked            string          `and:"successor" placeholder:"FILE" help:"To succeed a lost ledger: the lines of all batches that the payment system has booked, in any order, including omitted payouts. Give --paid or --no-earlier-payments as for the first ledger."`
+	LastBatch         int             `and:"successor" placeholder:"N" help:"To succeed a lost ledger: the last batch that the payment system has booked. The next one is N+1."`
+	HistoryHash       historyHashFlag `xor:"hash" placeholder:"HEX" help:"To succeed a lost ledger: the history hash of that batch, from the payment system, or @FILE with it. The command verifies --paid, --booked, --refused and --keys against it."`
+	NoHistoryHash     bool            `xor:"hash" help:"State that there is no such hash, or that an earlier version wrote that batch, and that you have checked the files yourself. The journal records it."`
+	Refused           string          `xor:"refusals" placeholder:"FILE" help:"To succeed a lost ledger: the receipts of all refusals up to that batch."`
+	NoRefusals        bool            `xor:"refusals" help:"State that the lost ledger had no refusal. --no-history-hash needs this or --refused."`
+	KeysChanged       bool            `help:"State that --keys is a later list than the one that the history hash covers. The first run then lists an empty batch."`
 }
 
 // openPayments refuses a pipe, since an import cannot be repeated.
@@ -102,7 +106,7 @@ func openPayments(ctx context.Context, path string) (*process.Input, error) {
 
 func (c *bankInitCommand) Run(ctx context.Context) (err error) {
 	config := bank.Config{Bank: c.Bank, HasNoEarlierPayments: c.NoEarlierPayments, HasVerbatimIDs: c.VerbatimIDs, LastBatch: c.LastBatch, IsFirstLedger: c.FirstLedger, PaidPath: c.Paid,
-		HistoryHash: c.HistoryHash, HasNoHistoryHash: c.NoHistoryHash, HasNoRefusals: c.NoRefusals, HasChangedKeys: c.KeysChanged}
+		HistoryHash: string(c.HistoryHash), HasNoHistoryHash: c.NoHistoryHash, HasNoRefusals: c.NoRefusals, HasChangedKeys: c.KeysChanged}
 	if config.Policy, err = receipt.LoadPolicy(c.Policy); err != nil {
 		return err
 	}
@@ -162,12 +166,12 @@ type epochURLFlags struct {
 
 // bankRunFlags are common to the commands that write a batch.
 type bankRunFlags struct {
-	Ledger                ledgerFlags `embed:""`
-	LastBatch             int         `required:"" placeholder:"N" help:"The last batch that the payment system has taken, by its own records; 0 at first."`
-	HistoryHash           string      `xor:"hash" placeholder:"HEX" help:"The history hash that was printed for that batch, with any marks that return has printed since, by the same records. It reveals a backup that has another history under the same numbers, and is required if N is not 0."`
-	NoHistoryHash         bool        `xor:"hash" help:"State that the payment system has stored no hash of that batch. This risks paying again from a restored ledger, and the journal records it."`
-	UnbookedBatch         []int       `placeholder:"N" help:"State that the payment system has not booked this batch, and has discarded every copy and export of it. The ledger then lists it without its void, returned and expired payouts, for good, and an empty batch after it. Repeatable."`
-	NoUnknownReplacements bool        `help:"State that no payout that --paid gave as an ID is a replacement, except those whose receipts accept has been passed. The ledger keeps the statement."`
+	Ledger                ledgerFlags     `embed:""`
+	LastBatch             int             `required:"" placeholder:"N" help:"The last batch that the payment system has taken, by its own records; 0 at first."`
+	HistoryHash           historyHashFlag `xor:"hash" placeholder:"HEX" help:"The history hash that was printed for that batch, with any marks that return has printed since, by the same records, or @FILE with it. It reveals a backup that has another history under the same numbers, and is required if N is not 0."`
+	NoHistoryHash         bool            `xor:"hash" help:"State that the payment system has stored no hash of that batch. This risks paying again from a restored ledger, and the journal records it."`
+	UnbookedBatch         []int           `placeholder:"N" help:"State that the payment system has not booked this batch, and has discarded every copy and export of it. The ledger then lists it without its void, returned and expired payouts, for good, and an empty batch after it. Repeatable."`
+	NoUnknownReplacements bool            `help:"State that no payout that --paid gave as an ID is a replacement, except those whose receipts accept has been passed. The ledger keeps the statement."`
 	epochURLFlags
 	Receipts string `arg:"" help:"File with one JSON receipt a line."`
 }
@@ -184,8 +188,28 @@ func (f *bankRunFlags) useLedger(ctx context.Context, use func(*bank.Ledger, io.
 		return err
 	}
 	defer ledger.Close()
-	return use(ledger, receipts, bank.AcceptOptions{LastBatch: f.LastBatch, HistoryHash: f.HistoryHash, HasNoHistoryHash: f.NoHistoryHash,
+	return use(ledger, receipts, bank.AcceptOptions{LastBatch: f.LastBatch, HistoryHash: string(f.HistoryHash), HasNoHistoryHash: f.NoHistoryHash,
 		UnbookedBatches: f.UnbookedBatch, EpochURLs: f.From, HasNoUnknownReplacements: f.NoUnknownReplacements})
+}
+
+// historyHashFlag is a history hash, or @FILE with one, because the marks of 10,000 stopped payouts exceed the size of an argument.
+type historyHashFlag string
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *historyHashFlag) UnmarshalText(text []byte) error {
+	if path, isFile := bytes.CutPrefix(text, []byte("@")); isFile {
+		content, err := os.ReadFile(string(path))
+		if err != nil {
+			return err
+		}
+		if text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content); err != nil {
+			return err
+		}
+	}
+	if *h = historyHashFlag(bytes.TrimSpace(text)); *h == "" {
+		return errors.New("the value is empty")
+	}
+	return nil
 }
 
 func printHistoryHash(ledger *bank.Ledger, number int) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/purlane/custody/bank"
@@ -48,11 +49,21 @@ func (c *bankReturnCommand) Run(ctx context.Context) error {
 		}
 	}
 	newCount, err := ledger.RecordReturnsWithOptions(ctx, bank.ReturnOptions{LogSize: c.LogSize, EpochURLs: c.From}, c.RequestIDs...)
-	if err != nil && c.File == "" && strings.EqualFold(filepath.Ext(c.RequestIDs[0]), ".xml") {
+	switch {
+	case errors.Is(err, bank.ErrLapsedReturn):
+		c.RequestIDs = slices.DeleteFunc(c.RequestIDs, func(requestID string) bool { return ledger.GetReturnLogSize(requestID) == 0 })
+		if len(c.RequestIDs) == 0 {
+			return err
+		}
+	case err != nil && c.File == "" && strings.EqualFold(filepath.Ext(c.RequestIDs[0]), ".xml"):
 		return fmt.Errorf("%w; pass a pacs.004 file with --file", err)
-	} else if err != nil {
+	case err != nil:
 		return err
 	}
+	return errors.Join(err, c.printReturnsAndMarks(ledger, newCount))
+}
+
+func (c *bankReturnCommand) printReturnsAndMarks(ledger *bank.Ledger, newCount int) error {
 	if err := printReturns(ledger, c.RequestIDs, newCount); err != nil {
 		return err
 	}
@@ -61,7 +72,7 @@ func (c *bankReturnCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("the returns are recorded, so repeat the command to print their mark: %w", err)
 	}
 	if marks != "" {
-		fmt.Fprintf(os.Stderr, "Unless the batch of every payout that is returned at such a log size is booked, append %s to the history hash in the payment system now. It stops a recovered ledger that lacks these returns.\n", marks)
+		fmt.Fprintf(os.Stderr, "Unless the batches of all these payouts are booked, append %s to the history hash in the payment system now. It stops a recovered ledger that lacks these returns.\n", marks)
 	}
 	numbers, err := ledger.ListBatchesWithReturns()
 	for _, number := range numbers {

@@ -16,3 +16,5 @@ Skipping the omissions in the check would not have sufficed, because a successor
 
 **Test.** `TestOmissionDoesNotSatisfyTheMarkOfAnotherReturn` and `TestReturnOfABookedPayoutDoesNotSatisfyAnEarlierMark` in `bank`.
 `TestHashOfAnEarlierBatchKeepsTheMark` expected the count without the omission, and now expects it with.
+
+**Later,** [marks named their payouts](bank-new-return-meets-lost-mark.md), which replaced this fix and removed its cost.

@@ -15,3 +15,5 @@ A return that the ledger itself recorded at a smaller size gets no later one: it
 **Rejected.** `bank return` could take the stored hash, and refuse a new size while a mark is not met. The option could not be required without breaking every script that records a return, and the operator who omits `--log-size` omits it too.
 
 **Test.** `TestReturnThatIsRepeatedWithoutItsLogSizeCanBeCorrected` fails without the fix. `TestEarlierReturnDoesNotSatisfyTheMarkOfALaterOne` fails without the exception.
+
+**Later,** [marks named their payouts](bank-new-return-meets-lost-mark.md), which replaced this fix. A return now meets its marks at any size.
