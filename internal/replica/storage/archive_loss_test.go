@@ -10,6 +10,7 @@ import (
 
 	"github.com/purlane/custody/internal/platform/durable/durabletest"
 	"github.com/purlane/custody/internal/protocol/status"
+	"github.com/purlane/custody/internal/replica/storage/idindex"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -145,6 +146,10 @@ func TestRestoredBackupReportsNoCorruption(t *testing.T) {
 	assert.RequireNoError(t, s.scrubber.scrubRanges(skipThrottling))
 	if s.isExcludedByTag(100, s.chain.ids[100]) {
 		t.Error("an absent tag excludes the ID of its entry")
+	}
+	// A start compares such a sample with each gap of the index.
+	if pairs := assert.RequireValue(s.samplePairs(idindex.Range{End: agedSegmentEntries})); len(pairs) != sampledPairCount {
+		t.Errorf("the sample has %d pairs, expected %d", len(pairs), sampledPairCount)
 	}
 	requireCorruptionCount(t, s.Store, 0)
 

@@ -165,6 +165,26 @@ func TestLeavingChunksStayUntilEnvelopesHaveExpired(t *testing.T) {
 	assert.RequireValue(s.ReadEntry(100))
 }
 
+// The retained blocks count from the party's own mark, so blocks that precede it permit no deletion.
+func TestLateMarkOnlyPostponesDeletion(t *testing.T) {
+	t.Parallel()
+	s := newSealedStore(t, getAgedChain())
+	countDeletedSegments := func() int {
+		return len(slices.DeleteFunc(s.listDeletedObjects(), func(name string) bool { return !strings.HasPrefix(name, "log/") }))
+	}
+	assert.RequireNoError(t, s.chain.advanceTo(s.Store, (sealedHeight+agedHeight)/2))
+	s.runArchiver()
+	if count := countDeletedSegments(); count != 0 || s.GetLeavingSize() == 0 {
+		t.Errorf("%d segments of chunks are deleted and %d entries are leaving, expected only the mark", count, s.GetLeavingSize())
+	}
+	s.reopen(nil)
+	assert.RequireNoError(t, s.chain.advanceTo(s.Store, agedHeight))
+	s.runArchiver()
+	if countDeletedSegments() == 0 {
+		t.Error("no segment of chunks is deleted, although the retained blocks have followed the mark")
+	}
+}
+
 func TestWrongLocationGetsNoUploadAndCausesNoDeletion(t *testing.T) {
 	t.Parallel()
 	s := newSealedStore(t, getAgedChain())

@@ -26,8 +26,14 @@ func (s *logScan) scanLeavingEntries(begin, end uint64) error {
 			return err
 		}
 		for _, list := range lists {
-			if err := s.restoreSummary(number, list); err != nil {
-				return err
+			// Without a remote source the list is of the local chunks, whose summary is optional.
+			if reader.canFetch() {
+				if err := s.restoreSummary(number, list); err != nil {
+					return err
+				}
+			}
+			for position := 0; position < len(list.ids) && s.visitID != nil; position++ {
+				s.visitID(number*entriesPerIDList+uint64(position), list.ids[position])
 			}
 			number++
 		}
@@ -55,7 +61,7 @@ func (s *logScan) verifySummary(listNumber uint64) error {
 	return s.scanKeptChunks(keptNumbers)
 }
 
-// restoreSummary writes the kept chunks and the tags of one list, and visits its IDs.
+// restoreSummary writes the kept chunks and the tags of one list.
 func (s *logScan) restoreSummary(listNumber uint64, list *idList) error {
 	var keptNumbers []uint64
 	for position := range uint64(chunksPerIDList) {
@@ -67,13 +73,7 @@ func (s *logScan) restoreSummary(listNumber uint64, list *idList) error {
 		return err
 	}
 	s.hasFetched = true
-	if err := s.log.writeTags(listNumber, list); err != nil || s.visitID == nil {
-		return err
-	}
-	for position, id := range list.ids {
-		s.visitID(listNumber*entriesPerIDList+uint64(position), id)
-	}
-	return nil
+	return s.log.writeTags(listNumber, list)
 }
 
 // scanKeptChunks verifies the kept chunks of one ID list, whose numbers ascend, and their attachments.
