@@ -23,7 +23,7 @@ After the release `de5420b3`, models listed what they had only read in the code,
 | archive | A busy cluster answers `archived`. | Reproduced, and [fixed](bugs/leads-false-archived-on-busy-cluster.md). |
 | archive | A refusal waits for an archive. | [Fixed.](bugs/refusal-waits-for-archive.md) |
 | archive | A successor shares its predecessor's prefix. | No loss, read. The two replace each other's catalog and stamps, so objects are verified again. Blocks and entries have the same content for both. |
-| archive | One party kept its archived entries for four minutes. | Seen once, and not tried again. It kept data and lost none. |
+| archive | One party kept its archived entries for four minutes. | No bug. A party deletes entries 65,536 blocks after its own mark, and that run appended the blocks offline at a fixed time. `TestLateMarkOnlyPostponesDeletion` shows that a party whose mark follows those blocks keeps the entries, and deletes them after the next ones. The run's logs are lost, so that cause is not proven. |
 | archive | Anonymous readers cause charged requests to a bucket. | Read. It is bounded at 48 concurrent requests, and costs no answer. |
 | archive | A full disk cannot be freed. | The upload's staging is [fixed](bugs/storage-upload-staging-stops-replica.md). With damaged headers too, the disk must still be enlarged. Nothing is lost. |
 | store | `store check` skips archived blocks. | [Fixed.](bugs/storage-check-forgets-archive-damage.md) |
@@ -63,7 +63,7 @@ After the release `de5420b3`, models listed what they had only read in the code,
 | operators | An acknowledged loss of entries permits emptying a disk. | Found on real processes, and [fixed](bugs/operator-acknowledged-loss-permanent-joiner.md). |
 | operators | Lost objects delay an archive's repairs, and a move deletes its credentials. | Fixed, [the first](bugs/archive-lost-objects-delay-repairs.md) and [the second](bugs/runbook-move-deletes-credentials.md). |
 | operators | `store check` only warns about objects that gave no answer, and a missing list of IDs counts as a gap in the entries. | No wrong answer, read. The warning counts the unchecked objects, and the list is written again from its segment's entries. |
-| operators | A restored backup once logged false damage of `log/kept`. `CustodyCeremonyStalled` may fire during a healthy refresh of 100,000 keys. | **Not tried.** The alert fires if any ceremony is open for 15 minutes, whatever the progress. |
+| operators | A restored backup once logged false damage of `log/kept`. `CustodyCeremonyStalled` may fire during a healthy refresh of 100,000 keys. | Reproduced in unit tests, and fixed, [the first](bugs/restored-backup-reports-false-damage.md) and [the second](bugs/ceremony-alert-ignores-progress.md). |
 | gateway | A replacement's checks are skipped while its first payout is in flight or archived. | [Fixed](bugs/gateway-replacement-unchecked-in-flight.md) if a party or the call has the first payout. Otherwise only the bank can check it. |
 | gateway | Expired approvals displace a valid one, and a repeated field is accepted. | Fixed, [the first](bugs/gateway-expired-approvals-displace-service.md) and [the second](bugs/gateway-repeated-approvals-field.md). |
 | gateway | A proxy changes the path of an ID with slashes. | Reproduced behind nginx, and [fixed](bugs/gateway-proxy-changes-lookup-id.md). |
@@ -73,7 +73,7 @@ After the release `de5420b3`, models listed what they had only read in the code,
 | gateway | A replacement gets `unavailable` in a stall of 2 s, because its lookup makes no progress for 1.5 s. At 80 ms and 30% replacements, over 10% of the payouts fail without any fault. | **Not tried.** A tester saw both at `4d226d08` and later. |
 | clients | A cut-off gateway's status 200, with `unavailable` in each result, clears its mark as stalled. | **Not tried.** By reading, it costs one further stall. |
 | payout files | A row without a scheme is sent if its lookup answers `archived`, although the logged payout may be private. | **Not tried.** It could show that payee to the parties. |
-| operators | After an acknowledged loss of entries, the gate for planned work may overlook a joiner's later missing blocks. | Read. The six other parties then hold them, and no disk may be emptied. |
+| operators | After an acknowledged loss of entries, the gate for planned work may overlook a joiner's later missing blocks. | Reproduced in a unit test, and [fixed](bugs/planned-work-overlooks-later-blocks.md). |
 | tests | The rolling upgrade and the rejoin failed, and a replica vanished. | [See below.](#failures-whose-errors-were-lost) |
 
 ## The panics in `Apply`

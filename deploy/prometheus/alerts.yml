@@ -101,7 +101,8 @@ groups:
           summary: "{{ $labels.instance }} has avoided {{ $labels.party }} for most of ten minutes."
           runbook: a-blamed-party
       - alert: CustodyCeremonyStalled
-        expr: custody_open_ceremonies > 0
+        # A refresh of many keys runs hundreds of ceremonies in series.
+        expr: custody_open_ceremonies > 0 unless increase(custody_completed_ceremonies_total[5m]) > 0
         for: 15m
         labels: {severity: warning}
         annotations:

@@ -154,6 +154,19 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: "Key generation has been open for 15 minutes.", runbook: a-stalled-ceremony}
+  # A refresh of many keys completes one ceremony after another for an hour, and then stalls.
+  - interval: 1m
+    input_series:
+      - {series: 'custody_open_ceremonies{instance="a"}', values: 1x90}
+      - {series: 'custody_completed_ceremonies_total{instance="a"}', values: 0+6x60 360x29}
+    alert_rule_test:
+      - {alertname: CustodyCeremonyStalled, eval_time: 20m}
+      - {alertname: CustodyCeremonyStalled, eval_time: 60m}
+      - alertname: CustodyCeremonyStalled
+        eval_time: 81m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "Key generation has been open for 15 minutes.", runbook: a-stalled-ceremony}
   - interval: 1m
     input_series:
       - {series: 'custody_storage_sync_seconds_bucket{instance="a", le="0.05"}', values: 0+60x20 1200x30}

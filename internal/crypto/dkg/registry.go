@@ -51,6 +51,8 @@ type Registry struct {
 	state      registryState
 	// pendingKeyIDs indexes the key IDs of state.Open and state.Queue.
 	pendingKeyIDs map[string]bool
+	// completedCount is local: no snapshot has it.
+	completedCount uint64
 }
 
 // registryState is the content of a snapshot.
@@ -170,6 +172,9 @@ func (r *Registry) ListCeremonies() (ceremonies []status.Ceremony) {
 	return ceremonies
 }
 
+// CountCompletedCeremonies returns the number of ceremonies that have succeeded since NewRegistry or UnmarshalRegistry.
+func (r *Registry) CountCompletedCeremonies() uint64 { return r.completedCount }
+
 func (r *Registry) findOpenCeremony(id uint64) *tally {
 	for _, t := range r.state.Open {
 		if t.ID == id {
@@ -256,6 +261,7 @@ func (r *Registry) activateKeys(timestampMS uint64, t *tally, m *Message, holder
 	}
 	r.setHolders(t.ID, activatedCeremony{Context: t.Context, Result: m.Digest, Round: m.Round, Dealers: m.Dealers, Holders: holders})
 	r.closeCeremony(t)
+	r.completedCount++
 	r.startQueuedCeremonies(timestampMS, effects)
 }
 

@@ -21,7 +21,7 @@ func (c *Cluster) describePlannedWork(acknowledgedLoss string) string {
 		isHealthy := report != nil && report.Problems.FindProblem(party.Party).Cause == "" && report.Ready && report.Recovery == status.RecoveryRejoined &&
 			!outdated.Contains(party.Party)
 		// Only a joiner can lack later blocks than those of an acknowledged loss.
-		if !isHealthy || !report.Complete && (!isAcknowledged || report.Storage.MissingBlockCount > loss.Height) {
+		if !isHealthy || !report.Complete && (!isAcknowledged || lacksBlockAbove(report.Storage, loss.Height)) {
 			incomplete = incomplete.With(party.Party)
 		}
 		allowsRestart = allowsRestart && isHealthy
@@ -40,6 +40,11 @@ func (c *Cluster) describePlannedWork(acknowledgedLoss string) string {
 		return "Planned work may start, except for emptying a disk or replacing a party."
 	}
 	return "Planned work may start."
+}
+
+// lacksBlockAbove also uses the count, because an earlier release reports no HighestMissingHeight.
+func lacksBlockAbove(store status.Storage, height uint64) bool {
+	return max(store.HighestMissingHeight, store.MissingBlockCount) > height
 }
 
 // findLoss returns the gap that all parties report. If their gaps differ, one holds data that another can still fetch.

@@ -204,6 +204,11 @@ func TestLossOfEntriesPermitsNoEmptyDisk(t *testing.T) {
 	requireText(loss, "Planned work must wait for party-3, except for restarts")
 	cluster[2].Report.Storage.MissingBlockCount = 65535
 	requireText(loss, limited)
+	// A joiner that began with a backup lacks few blocks, but later ones.
+	cluster[2].Report.Storage = status.Storage{IsJoiner: true, MissingBlockCount: 10, HighestMissingHeight: 65536}
+	requireText(loss, "Planned work must wait for party-3, except for restarts")
+	cluster[2].Report.Storage.HighestMissingHeight = 65535
+	requireText(loss, limited)
 
 	// Beside a loss of only blocks, a joiner will complete its index.
 	cluster = newRejoinedCluster(status.Storage{Gap: status.Gap{Height: 65535}})

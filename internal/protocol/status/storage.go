@@ -5,6 +5,8 @@ type Storage struct {
 	// MissingBlockCount is the number of old blocks whose messages the party has
 	// yet to fetch after a snapshot sync.
 	MissingBlockCount uint64 `json:"missing_block_count"`
+	// HighestMissingHeight is the height of the last of those blocks, or 0.
+	HighestMissingHeight uint64 `json:"highest_missing_height,omitempty"`
 	// Archive is absent for a party that has no archive.
 	Archive ArchiveState `json:"archive,omitempty"`
 	// ArchivedHeight is the last block that the party no longer keeps on its disk, or 0.

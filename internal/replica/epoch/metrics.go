@@ -78,4 +78,7 @@ func (e *Epoch) registerGauges() {
 		func() bool { return e.ordering.GetStatus().Voting })
 	addGauge("custody_open_ceremonies", "Key generation ceremonies that have not activated their keys.",
 		func() float64 { return float64(len(e.config.Machine.ListCeremonies())) })
+	factory.NewCounterFunc(
+		prometheus.CounterOpts{Name: "custody_completed_ceremonies_total", Help: "Ceremonies that have generated keys or refreshed their shares."},
+		func() float64 { return float64(e.config.Machine.CountCompletedCeremonies()) })
 }

@@ -41,6 +41,22 @@ func TestSharesOfDifferentEpochsDoNotCombine(t *testing.T) {
 	}
 }
 
+// The alert for a stalled ceremony reads this count, and a refresh activates no key before its switch.
+func TestCeremoniesOfRefreshCountAsCompleted(t *testing.T) {
+	n, old := newReadyNode(t), newSignerSet(identities)
+	next, previousCount := n.proposeRefresh(), n.CountCompletedCeremonies()
+	n.runSigners(slices.Concat(old, next[:6]))
+	n.timestampMS += 60_000
+	n.applyEnvelopes()
+	if count := n.CountCompletedCeremonies() - previousCount; count != 0 || len(n.listDecisions(dkg.TypeAbort)) == 0 {
+		t.Errorf("%d ceremonies have completed without the seventh signer, expected only a restart", count)
+	}
+	n.runSigners(slices.Concat(old, next))
+	if count := n.CountCompletedCeremonies() - previousCount; count != 2 {
+		t.Errorf("%d ceremonies have completed, expected those of the log key and of the payout keys", count)
+	}
+}
+
 func TestCheatingDealersAreNamed(t *testing.T) {
 	n, old := newReadyNode(t), newSignerSet(identities)
 	next := n.proposeRefresh()

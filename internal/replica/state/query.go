@@ -168,3 +168,10 @@ func (m *Machine) ListCeremonies() []status.Ceremony {
 	defer m.mutex.RUnlock()
 	return m.registry.ListCeremonies()
 }
+
+// CountCompletedCeremonies returns the number of ceremonies, also of a refresh, that have succeeded since the state was restored.
+func (m *Machine) CountCompletedCeremonies() uint64 {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.registry.CountCompletedCeremonies()
+}

@@ -225,6 +225,9 @@ func TestInstalledSnapshotIsCompletedFromPeers(t *testing.T) {
 		if _, _, err := store.ReadBlock(99); !errors.Is(err, ErrMessageUnavailable) || store.GetStatus().MissingBlockCount != 100-oldHeight {
 			t.Fatalf("an old block has error %v and the status is %+v, expected %d missing blocks", err, store.GetStatus(), 100-oldHeight)
 		}
+		if height := store.GetStatus().HighestMissingHeight; height != 100 {
+			t.Errorf("HighestMissingHeight is %d, expected the snapshot's height 100", height)
+		}
 		peers.withholdsBlocks.Store(false)
 		waitUntil(t, func() error { return chain.compareStore(t, store, 120) })
 	}

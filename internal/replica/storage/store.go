@@ -150,8 +150,12 @@ func (s *Store) GetCounters() status.Storage {
 	var fileSystem unix.Statfs_t
 	_ = unix.Statfs(s.directory, &fileSystem) // A failure reads as a full disk.
 	begin, end := s.getMissingBlocks()
+	var highestMissingHeight uint64
+	if begin < end {
+		highestMissingHeight = end - 1
+	}
 	return status.Storage{
-		Archive: s.getArchiveState(), ArchivedEntryCount: s.GetLeavingSize(),
+		HighestMissingHeight: highestMissingHeight, Archive: s.getArchiveState(), ArchivedEntryCount: s.GetLeavingSize(),
 		MissingBlockCount: end - begin, ArchivedHeight: s.getArchivedHeight(), CorruptRangeCount: s.repairer.corruption.countRanges(),
 		IndexedEntryCount: s.ids.GetEnd(), IsJoiner: s.getLiveIndex() != s.ids,
 		FreeBytes: fileSystem.Bavail * uint64(fileSystem.Bsize), CapacityBytes: fileSystem.Blocks * uint64(fileSystem.Bsize),
