@@ -91,6 +91,9 @@ func (r *signingRun) checkRow(ctx context.Context, row *batchRow, payout *receip
 	if reason != nil || r.looksUpEveryRow() {
 		// A logged row is sent as any other, which compares its message.
 		logged, err := r.options.Signer.GetReceipt(ctx, row.RequestID)
+		if err != nil && client.AsError(err).Code == client.CodeArchived && payout.Scheme == "" {
+			logged, err = r.compareArchivedMessage(ctx, row)
+		}
 		switch problem := client.AsError(err); {
 		case err == nil && receipt.IsPrivate(logged.Message) && payout.Scheme == "":
 			row.refusal = client.Errorf(client.CodeRequestIDConflict, "request_id is logged with a private payout, which may be this one; "+
@@ -99,7 +102,7 @@ func (r *signingRun) checkRow(ctx context.Context, row *batchRow, payout *receip
 		case err == nil && r.isApprovalRequest && !mayBeReceiptOf(&row.Row, logged):
 			row.refusal = client.Errorf(client.CodeRequestIDConflict, "request_id is logged with another payout")
 			return nil
-		case err == nil, problem.Code == client.CodeArchived:
+		case err == nil, problem.Code == client.CodeArchived && payout.Scheme != "":
 		case reason == nil && r.isApprovalRequest && (problem.Code == client.CodeNotFound || problem.Code == client.CodeForbidden):
 			// A token that may not read receipts can still get the row signed.
 		case problem.Code == client.CodeNotFound && r.isLookupOnly:
@@ -119,6 +122,20 @@ func (r *signingRun) checkRow(ctx context.Context, row *batchRow, payout *receip
 	return nil
 }
 
+// compareArchivedMessage returns the receipt of row if its archived ID is logged with its message. Any other message may be that of a private
+// payout, whose payee a signing call would show to the parties. A cancellation sends them no message that they have not logged.
+func (r *signingRun) compareArchivedMessage(ctx context.Context, row *batchRow) (*receipt.Receipt, error) {
+	result, err := r.options.Signer.CancelRequest(ctx, row.Request)
+	switch problem := client.AsError(err); {
+	case err == nil && result.Receipt == nil:
+		return nil, errors.New("the gateway reports request_id both as archived and as cancelled")
+	case err != nil && (problem.Code == client.CodeForbidden || problem.Code == client.CodeRequestIDConflict):
+		return nil, client.Errorf(problem.Code, "request_id is logged with an archived message, which may be a private payout; "+
+			"the row has no scheme, so it was not sent, which would have shown its payee to the parties; the comparison through the route cancel gave: %s", problem.Detail)
+	}
+	return result.Receipt, err
+}
+
 // findFirstPayout takes the receipt of an archived payout from the output of an earlier run, or from its withheld receipts.
 func (r *signingRun) findFirstPayout(ctx context.Context, requestID string) (*receipt.Receipt, error) {
 	first, lookupErr := r.options.Signer.GetReceipt(ctx, requestID)
@@ -126,7 +143,16 @@ func (r *signingRun) findFirstPayout(ctx context.Context, requestID string) (*re
 		return first, lookupErr
 	}
 	saved, err := r.output.findOldReceipt(requestID)
-	if saved = cmp.Or(saved, r.withheld[requestID]); err != nil || saved == nil || r.output.verifyReceipts([]*receipt.Receipt{saved})[0] != nil {
+	if withheld := r.withheld[requestID]; err == nil && saved == nil && withheld != nil {
+		// checkLog covers only the output. Any other output of its directory, which may be of a test cluster, can have withheld this receipt.
+		if r.options.Verifier == nil {
+			return nil, fmt.Errorf("%w; set --policy to verify the withheld receipt of that payout", lookupErr)
+		}
+		if err := r.options.Verifier.Verify(withheld); err != nil {
+			return nil, fmt.Errorf("%w; the withheld receipt of that payout is damaged or belongs to another log than --policy: %w", lookupErr, err)
+		}
+		saved = withheld
+	} else if err != nil || saved == nil || r.output.verifyReceipts([]*receipt.Receipt{saved})[0] != nil {
 		return nil, errors.Join(fmt.Errorf("%w; run the command again once the output has the receipt of that payout", lookupErr), err)
 	}
 	// A lookup has no instruction either.

@@ -15,6 +15,7 @@ import (
 	"github.com/purlane/custody/internal/payoutfile"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/payoutcases"
 )
 
 const (
@@ -272,4 +273,36 @@ func TestArchivedRowsNeedOnlyThePolicy(t *testing.T) {
 	f.writeFile(f.InputPath, formatFile("pay_by", "2020-01-01"))
 	assert.RequireNoError(t, f.signFile(archived))
 	assert.CheckErrorText(t, f.signFile(archived), "set --policy to verify its receipts")
+}
+
+func TestRowWithoutASchemeIsSentToAnArchivedIDOnlyIfThatHasItsMessage(t *testing.T) {
+	expired := formatFile("pay_by", "2020-01-01")
+	for _, text := range []string{expired, "USD payouts\n" + formatFile("pay_by", "")} {
+		for _, c := range []struct {
+			isPrivate    bool
+			cancelCode   client.Code
+			expectedText string
+		}{
+			{isPrivate: true, expectedText: "request_id_conflict"},
+			{isPrivate: true, cancelCode: client.CodeForbidden, expectedText: "would have shown its payee"},
+			{isPrivate: true, cancelCode: client.CodeUnavailable, expectedText: "unavailable"},
+			{},
+		} {
+			f, signer := newFixture(t, 0), newSignerWithLog(t, text)
+			f.RetryTimeout, signer.archivedID, signer.cancelCode = time.Millisecond, "a", c.cancelCode
+			f.writeFile(f.InputPath, text)
+			if c.isPrivate {
+				signer.logged["a"] = client.Request{RequestID: "a", Message: []byte(payoutcases.Record)}
+			}
+			err := f.signFile(signer)
+			if !c.isPrivate {
+				f.checkReceiptIDs("a")
+				continue
+			}
+			assert.CheckErrorText(t, err, c.expectedText)
+			if signer.callCount > 0 {
+				t.Errorf("%+v: the row of %q was sent", c, text)
+			}
+		}
+	}
 }

@@ -42,6 +42,8 @@ type Signer interface {
 	// SignBatch returns one result for each request, or an error.
 	SignBatch(ctx context.Context, requests []client.Request) ([]client.Result, error)
 	GetReceipt(ctx context.Context, requestID string) (*receipt.Receipt, error)
+	// CancelRequest is called only with a logged ID, for which it compares the message and logs nothing.
+	CancelRequest(ctx context.Context, request client.Request) (client.CancelResult, error)
 }
 
 // Options configures SignFile. Only the first three fields are required.

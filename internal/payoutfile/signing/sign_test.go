@@ -25,6 +25,7 @@ import (
 type mockSigner struct {
 	origin      string
 	lookupCode  client.Code // the error of every GetReceipt, or empty
+	cancelCode  client.Code // the error of every CancelRequest, or empty
 	archivedID  string      // the ID whose GetReceipt fails with CodeArchived
 	timestampMS uint64      // of every entry
 	maxRows     int         // 0 means no limit
@@ -80,6 +81,17 @@ func (s *mockSigner) GetReceipt(_ context.Context, requestID string) (*receipt.R
 		return nil, &client.Error{Code: client.CodeNotFound}
 	}
 	return s.createReceipt(request), nil
+}
+
+// CancelRequest supports only a logged ID.
+func (s *mockSigner) CancelRequest(_ context.Context, request client.Request) (client.CancelResult, error) {
+	if s.cancelCode != "" {
+		return client.CancelResult{}, &client.Error{Code: s.cancelCode}
+	}
+	if s.logged != nil && !bytes.Equal(s.logged[request.RequestID].Message, request.Message) {
+		return client.CancelResult{}, &client.Error{Code: client.CodeRequestIDConflict}
+	}
+	return client.CancelResult{Receipt: s.createReceipt(request)}, nil
 }
 
 var mockKey = protocoltest.DeriveKey("payout")

@@ -1,6 +1,7 @@
 package signing
 
 import (
+	"context"
 	"io"
 	"os"
 	"path/filepath"
@@ -8,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/verify/logclient/logtest"
+	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -66,4 +69,54 @@ func TestUnreadableWithheldReceiptStopsTheRun(t *testing.T) {
 	f.writeFile(path, "")
 	assert.CheckErrorText(t, f.signFile(new(mockSigner)), "unknown which receipts are withheld")
 	f.checkOutputIDs("")
+}
+
+// clusterSigner signs with valid proofs.
+type clusterSigner struct {
+	mockSigner
+	signers *logtest.Cluster
+}
+
+func (s *clusterSigner) SignBatch(_ context.Context, requests []client.Request) (results []client.Result, err error) {
+	s.callCount++
+	for _, request := range requests {
+		log := s.signers.NewLog()
+		index := log.GetSize()
+		log.AddMessage(request.KeyID, request.RequestID, request.Message)
+		results = append(results, client.Result{Receipt: log.Publish().CreateReceipt(index)})
+	}
+	return results, nil
+}
+
+func TestWithheldReceiptOfAnotherLogIsNoFirstPayout(t *testing.T) {
+	own, other := logtest.NewCluster(t), &mockSigner{origin: "other"}
+	ownVerifier := receipt.NewVerifier(own.Policy)
+	for name, c := range map[string]struct {
+		firstSigner  Signer
+		verifier     *receipt.Verifier
+		expectedText string
+	}{
+		"other log without a policy": {other, nil, "set --policy"},
+		"other log":                  {other, ownVerifier, "belongs to another log"},
+		"own log":                    {&clusterSigner{signers: own}, ownVerifier, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1)
+			f.Signer = c.firstSigner
+			assert.RequireValue(SignFile(t.Context(), f.Options))
+			assert.RequireValue(WithholdReceipt(f.OutputPath, "0", io.Discard))
+			signer := &clusterSigner{mockSigner{archivedID: "0", logged: map[string]client.Request{}}, own}
+			f.Signer, f.Verifier = signer, c.verifier
+			f.writeFile(f.InputPath, addColumns("replaces")+"second,key-0,1.00,EUR,A,,0\n")
+			_, err := SignFile(t.Context(), f.Options)
+			if c.expectedText == "" {
+				assert.RequireNoError(t, err)
+				return
+			}
+			assert.CheckErrorText(t, err, c.expectedText)
+			if signer.callCount > 0 {
+				t.Error("the replacement was sent")
+			}
+		})
+	}
 }
