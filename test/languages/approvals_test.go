@@ -1,7 +1,14 @@
 package languages
 
 import (
+	"bytes"
 	"crypto/ed25519"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,4 +38,46 @@ func checkApprovals(t *testing.T, driven driver, running *cluster.Cluster) {
 	checkOutcomes(t, driven.runScript(t, input), "approval_required:", "approval_required:", "approval_required:", `"public_key"`)
 	input.Approvals = []*client.Approval{approval.Sign(key, running.Genesis.ClusterID(), time.Now().Add(time.Hour), tree)}
 	checkOutcomes(t, driven.runScript(t, input), `"instruction"`, `"signature"`, "approval_required:", `"public_key"`)
+
+	replacement := newPayoutFields("approved-3", payoutFields{"replaces": "approved-1"}).buildCall()
+	prepared = assert.RequireValue(running.Client.PreparePayouts(t.Context(), []client.Request{{Message: replacement.Payout}}))
+	tree = assert.RequireValue(approval.NewTree([][32]byte{approval.HashMessage(prepared[0].Payout.Message)}))
+	input.Approvals = []*client.Approval{approval.Sign(key, running.Genesis.ClusterID(), time.Now().Add(time.Hour), tree)}
+	checkFirstPayout(t, driven, input, private, replacement)
+}
+
+// checkFirstPayout expects first in each HTTP call that has one of its replacements, retries included, because the gateway has
+// no other source of an archived payout. input has an approval of only replacement.
+func checkFirstPayout(t *testing.T, driven driver, input script, first, replacement call) {
+	var callCount atomic.Int64
+	proxy := httputil.NewSingleHostReverseProxy(assert.RequireValue(url.Parse(input.URLs[0])))
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		var body bytes.Buffer
+		request.Body = io.NopCloser(io.TeeReader(request.Body, &body))
+		payouts := readRequests(request)
+		for position, payout := range payouts {
+			if payout["replaces"] != "" && (position == 0 || payouts[position-1]["request_id"] != payout["replaces"]) {
+				t.Errorf("the replacement %q does not follow its first payout", payout["request_id"])
+			}
+		}
+		if callCount.Add(1) == 1 {
+			response.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		request.Body = io.NopCloser(&body)
+		proxy.ServeHTTP(response, request)
+	}))
+	t.Cleanup(server.Close)
+	input.URLs, input.Calls = []string{server.URL}, []call{
+		replacement,
+		newPayoutFields("unapproved-replacement", payoutFields{"replaces": "approved-1"}).buildCall(),
+		newPayoutFields("other-bank", payoutFields{"replaces": "approved-1", "executing_bank": "COBADEFF"}).buildCall(),
+		newPayoutFields("other-first", payoutFields{"replaces": "approved-2"}).buildCall(),
+		newPayoutCall("no-replacement", "Ada"),
+	}
+	for i := range input.Calls {
+		input.Calls[i].FirstPayout = first.Payout
+	}
+	const notSent = "invalid_request: the request cannot be encoded"
+	checkOutcomes(t, driven.runScript(t, input), `"replaced"`, "approval_required:", "invalid_request: replaces", notSent, notSent)
 }

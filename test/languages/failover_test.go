@@ -88,6 +88,7 @@ func TestClientsWithFaultyGateways(t *testing.T) {
 			"refusals beside stalled gateway": checkRefusalsBesideStalledGateway, "recovered gateway": checkRecoveredGateway,
 			"failed lookup": checkFailedLookup, "invalid body": checkInvalidBody, "second stalled gateway": checkSecondStalledGateway,
 			"cut-off gateway": checkCutOffGateway, "pending root": checkPendingRoot, "normalizing proxy": checkNormalizingProxy,
+			"unavailable results": checkUnavailableResults,
 		} {
 			group.Go(func() { t.Run(name, func(t *testing.T) { check(t, client) }) })
 		}
@@ -204,6 +205,48 @@ func checkCutOffGateway(t *testing.T, client driver) {
 	checkReceipts(t, client, input)
 	if count := cutOffCallCount.Load(); count > 1 {
 		t.Errorf("the gateway without a quorum got %d calls, expected only the first", count)
+	}
+}
+
+// checkUnavailableResults has a gateway without a quorum fail one call, and then answer a concurrent one with status 200 and the result unavailable.
+// The other gateway refuses a third request once.
+func checkUnavailableResults(t *testing.T, client driver) {
+	var cutOffCallCount, healthyCallCount atomic.Int64
+	secondArrived, firstRetried := make(chan struct{}), make(chan struct{})
+	waitForEvent := func(event chan struct{}) {
+		select {
+		case <-event:
+		case <-t.Context().Done():
+		}
+	}
+	cutOff := startBatchServer(t, func(response http.ResponseWriter, _ []payoutFields) {
+		switch cutOffCallCount.Add(1) {
+		case 1:
+			waitForEvent(secondArrived)
+			time.Sleep(2 * time.Second)
+			response.WriteHeader(http.StatusServiceUnavailable)
+			return
+		case 2:
+			close(secondArrived)
+			waitForEvent(firstRetried)
+		}
+		fmt.Fprint(response, formatRefusal("unavailable"))
+	})
+	healthy := startBatchServer(t, func(response http.ResponseWriter, requests []payoutFields) {
+		switch healthyCallCount.Add(1) {
+		case 1:
+			close(firstRetried)
+		case 3:
+			fmt.Fprint(response, formatRefusal("overloaded"))
+			return
+		}
+		writeReceipts(response, requests)
+	})
+	input := newMessageScript(3, "m", cutOff, healthy)
+	input.Calls[1].Delay, input.Calls[2].AwaitsEarlierCalls = 2, true
+	checkReceipts(t, client, input)
+	if count := cutOffCallCount.Load(); count != 2 {
+		t.Errorf("the gateway without a quorum got %d calls, expected only the first two", count)
 	}
 }
 

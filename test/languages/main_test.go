@@ -40,6 +40,8 @@ type call struct {
 	KeyID     string          `json:"key_id"`
 	Message   string          `json:"message"`
 	Payout    json.RawMessage `json:"payout"`
+	// FirstPayout belongs to sign_payout.
+	FirstPayout json.RawMessage `json:"first_payout,omitempty"`
 	// AcceptValues belongs to sign_message.
 	AcceptValues []string `json:"accept_values,omitempty"`
 	// Delay is the number of seconds that the driver waits before this call.

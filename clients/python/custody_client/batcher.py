@@ -90,6 +90,12 @@ class PendingRequest(Generic[Result]):
 RequestQueue = list[tuple[float, int, PendingRequest[Result]]]
 
 
+def _may_lack_quorum(results: Sequence[object]) -> bool:
+    """A gateway without a quorum can answer with status 200. So can a working one whose requests wait for an approval, so such results leave its mark as it is."""
+    codes = [result.code for result in results if isinstance(result, CustodyError)]
+    return len(codes) == len(results) and "unavailable" in codes
+
+
 class Batcher(Generic[Result]):
     """An idle batcher sends a request at once. Otherwise a batch has those of MIN_BATCH_INTERVAL, or those that were queued while all calls were in progress.
 
@@ -224,7 +230,8 @@ class Batcher(Generic[Result]):
         gateway_index = gateways.preferred_index if batch[0].gateway_index is None else batch[0].gateway_index
         try:
             results = self._send_batch(gateway_index, [request.text for request in batch])
-            gateways.stalled_indexes.discard(gateway_index)
+            if not _may_lack_quorum(results):
+                gateways.stalled_indexes.discard(gateway_index)
         except Exception as cause:  # noqa: BLE001 - Each future must get an outcome.
             error = cause if isinstance(cause, CustodyError) else CustodyError("unavailable", repr(cause))
             is_stalled = error.is_retryable and error.code != "overloaded" and time.monotonic() - now >= STALL_DURATION

@@ -29,6 +29,12 @@ def _format_receipt_path(request_id: str) -> str:
     return f"/v1/receipts/{encoded}?request_id={encoded}" if "/" in request_id else f"/v1/receipts/{encoded}"
 
 
+def _encode_replacement(first_payout: Mapping[str, object], payout: Mapping[str, object]) -> str:
+    if not payout.get("replaces") or first_payout.get("request_id") != payout["replaces"]:
+        raise ValueError(f"the request_id of first_payout is {first_payout.get('request_id')!r}, but replaces is {payout.get('replaces')!r}")
+    return f"{_encode_json(first_payout)},{_encode_json(payout)}"
+
+
 class CustodyClient:
     """Calls a gateway. Share one client: it merges concurrent calls into batches, and retries each with the same ID.
 
@@ -64,26 +70,32 @@ class CustodyClient:
         transport = Transport(urls, token, tls_context)
         approvals_member = f',"approvals":{json.dumps(list(approvals))}' if approvals else ""
 
-        def create_batcher(path: str, list_name: str, result_name: str, other_members: str = "", temporary_code: str | None = None) -> Batcher[Result]:
+        def create_batcher(path: str, list_name: str, result_name: str, other_members: str = "", temporary_code: str | None = None, element_count: int = 1) -> Batcher[Result]:
+            """Each request has element_count elements of the list, and gets the result of the last one."""
+
             def send_batch(gateway_index: int, requests: list[bytes]) -> list[Result | CustodyError]:
                 response = transport.send_call(gateway_index, path, b'{"%b":[%b]%b}' % (list_name.encode(), b",".join(requests), other_members.encode()))
                 results = cast(dict[str, list[dict[str, Result]]], response)["results"]
-                if len(results) != len(requests):
-                    raise CustodyError("unavailable", f"the response has {len(results)} results, expected {len(requests)}")
-                return [result.get(result_name) or parse_problem(result.get("error"), "a result is malformed") for result in results]
+                if len(results) != element_count * len(requests):
+                    raise CustodyError("unavailable", f"the response has {len(results)} results, expected {element_count * len(requests)}")
+                return [result.get(result_name) or parse_problem(result.get("error"), "a result is malformed") for result in results[element_count - 1 :: element_count]]
 
-            return Batcher(replace(options, temporary_code=temporary_code), True, send_batch)
+            return Batcher(replace(options, max_batch_size=MAX_BATCH_SIZE // element_count, temporary_code=temporary_code), True, send_batch)
 
         self._verifier = verifier
         self._payouts: Batcher[Receipt] = create_batcher("/v1/payouts", "payouts", "receipt", approvals_member)
+        self._replacements: Batcher[Receipt] = create_batcher("/v1/payouts", "payouts", "receipt", approvals_member, element_count=2)
         self._messages: Batcher[Receipt] = create_batcher("/v1/sign-batch", "requests", "receipt", approvals_member)
         # A creation gets unknown_key only while the root key of its namespace is being generated.
         self._keys: Batcher[Key] = create_batcher("/v1/keys", "key_ids", "key", temporary_code="unknown_key")
         self._lookups = Batcher[Receipt](single, False, lambda index, paths: [cast(Receipt, transport.send_call(index, paths[0].decode()))])
         self._cancellations = Batcher[CancelResult](single, True, lambda index, bodies: [cast(CancelResult, transport.send_call(index, "/v1/cancel", bodies[0]))])
 
-    def sign_payout(self, payout: Payout) -> Future[Receipt]:
-        """Signs a private payout. The same fields give a receipt for the same log entry, so repeating the call pays nothing twice."""
+    def sign_payout(self, payout: Payout, *, first_payout: Payout | None = None) -> Future[Receipt]:
+        """Signs a private payout. The same fields give a receipt for the same log entry, so repeating the call pays nothing twice.
+
+        first_payout is the signed payout that payout replaces. Each attempt sends it again, so that the gateway has it even if it is archived.
+        """
         requested = dict(payout)  # The caller may change payout before the answer arrives.
 
         def check_receipt(receipt: Receipt) -> None:
@@ -94,7 +106,10 @@ class CustodyClient:
                 record = open_instruction(message, decode_base64(receipt["instruction"]), decode_base64(receipt["instruction_salt"]))
             compare_payout(requested, record)
 
-        return self._payouts.submit_request(lambda: _encode_json(requested), check_receipt)
+        if first_payout is None:
+            return self._payouts.submit_request(lambda: _encode_json(requested), check_receipt)
+        first = dict(first_payout)
+        return self._replacements.submit_request(lambda: _encode_replacement(first, requested), check_receipt)
 
     def sign_message(self, request_id: str, key_id: str, message: bytes, *, accept_values: Sequence[str] = ()) -> Future[Receipt]:
         """Signs bytes, which every party can read. accept_values lists a payout's ID that is correct although it looks like a missing value."""

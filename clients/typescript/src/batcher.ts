@@ -69,6 +69,11 @@ interface PendingRequest<Result> {
   reject(error: CustodyError): void;
 }
 
+/** A gateway without a quorum can answer with status 200. So can a working one whose requests wait for an approval, so such results leave its mark as it is. */
+function mayLackQuorum<Result>(results: (Result | CustodyError)[]): boolean {
+  return results.every((result) => result instanceof CustodyError) && results.some(({ code }) => code === "unavailable");
+}
+
 /**
  * Merges requests into batches, and repeats each one until it has a definitive answer. No request
  * waits for others to arrive: a batch has those that were queued while all calls were in progress.
@@ -169,7 +174,7 @@ export class Batcher<Result> {
     let results: (Result | CustodyError)[];
     try {
       results = await this.sendBatch(gatewayIndex, batch.map(({ text }) => text));
-      gateways.stalledIndexes.delete(gatewayIndex);
+      if (!mayLackQuorum(results)) gateways.stalledIndexes.delete(gatewayIndex);
     } catch (cause) {
       const error = cause instanceof CustodyError ? cause : new CustodyError("unavailable", String(cause));
       const isStalled = error.isRetryable && error.code !== "overloaded" && performance.now() - now >= stallDurationMS;

@@ -42,6 +42,13 @@ function encodeJSON(request: object | string): string {
   });
 }
 
+function encodeReplacement(firstPayout: Payout, payout: Payout): string {
+  if (!payout.replaces || firstPayout.request_id !== payout.replaces) {
+    throw new TypeError(`the request_id of firstPayout is ${JSON.stringify(firstPayout.request_id)}, but replaces is ${JSON.stringify(payout.replaces)}`);
+  }
+  return `${encodeJSON(firstPayout)},${encodeJSON(payout)}`;
+}
+
 /**
  * fetch removes the segments "." and ".." from a path, even if they are escaped. The gateway decodes the slash before them.
  * A proxy can turn the path of the ID a//b into that of a/b, so the query repeats an ID with a slash.
@@ -58,6 +65,7 @@ function formatReceiptPath(requestID: string): string {
 export class CustodyClient {
   private readonly verifier?: Verifier;
   private readonly payouts: Batcher<Receipt>;
+  private readonly replacements: Batcher<Receipt>;
   private readonly messages: Batcher<Receipt>;
   private readonly keys: Batcher<Key>;
   private readonly lookups: Batcher<Receipt>;
@@ -72,13 +80,17 @@ export class CustodyClient {
     const urls = typeof url === "string" ? [url] : url, transport = new Transport(urls, token);
     const options: BatcherOptions = { gateways: new Gateways(urls.length), maxBatchSize, retryTimeoutMS, maxConcurrentCalls, maxPendingRequests };
     const approvalsMember = approvals.length > 0 ? `,"approvals":${JSON.stringify(approvals)}` : "";
-    const createBatcher = <Result>(path: string, listName: string, resultName: string, otherMembers = "", temporaryCode?: string) => new Batcher<Result>({ ...options, temporaryCode }, true, async (gatewayIndex, requests) => {
+    // Each request has elementCount elements of the list, and gets the result of the last one.
+    const createBatcher = <Result>(path: string, listName: string, resultName: string, otherMembers = "", temporaryCode?: string, elementCount = 1) => new Batcher<Result>({
+      ...options, maxBatchSize: maxBatchSize / elementCount, temporaryCode,
+    }, true, async (gatewayIndex, requests) => {
       const { results } = await transport.sendCall<{ results: ({ error?: Problem } & Record<string, Result>)[] }>(gatewayIndex, path, `{"${listName}":[${requests.join()}]${otherMembers}}`);
-      if (results.length !== requests.length) throw new Error(`the response has ${results.length} results, expected ${requests.length}`);
-      return results.map((result) => result[resultName] ?? parseProblem(result.error, "a result is malformed"));
+      if (results.length !== elementCount * requests.length) throw new Error(`the response has ${results.length} results, expected ${elementCount * requests.length}`);
+      return results.filter((_, position) => (position + 1) % elementCount === 0).map((result) => result[resultName] ?? parseProblem(result.error, "a result is malformed"));
     });
     this.verifier = verifier;
     this.payouts = createBatcher("/v1/payouts", "payouts", "receipt", approvalsMember);
+    this.replacements = createBatcher("/v1/payouts", "payouts", "receipt", approvalsMember, undefined, 2);
     this.messages = createBatcher("/v1/sign-batch", "requests", "receipt", approvalsMember);
     // A creation gets unknown_key only while the root key of its namespace is being generated.
     this.keys = createBatcher("/v1/keys", "key_ids", "key", "", "unknown_key");
@@ -87,11 +99,16 @@ export class CustodyClient {
     this.cancellations = new Batcher(single, true, async (gatewayIndex, [body]) => [await transport.sendCall<CancelResult>(gatewayIndex, "/v1/cancel", body)]);
   }
 
-  /** Signs a private payout. The same fields give a receipt for the same log entry, so repeating the call pays nothing twice. */
-  signPayout(payout: Payout): Promise<Receipt> {
-    return this.payouts.submitRequest(() => encodeJSON(payout), async (receipt, text) => {
+  /**
+   * Signs a private payout. The same fields give a receipt for the same log entry, so repeating the call pays nothing twice.
+   * firstPayout is the signed payout that payout replaces. Each attempt sends it again, so that the gateway has it even if it is archived.
+   */
+  signPayout(payout: Payout, firstPayout?: Payout): Promise<Receipt> {
+    // Array.prototype.map passes an index as the second argument.
+    const hasFirst = typeof firstPayout === "object" && firstPayout !== null;
+    return (hasFirst ? this.replacements : this.payouts).submitRequest(() => (hasFirst ? encodeReplacement(firstPayout, payout) : encodeJSON(payout)), async (receipt, text) => {
       // The caller may have changed payout meanwhile.
-      const requested = JSON.parse(text) as Record<string, unknown>;
+      const requested = (hasFirst ? (JSON.parse(`[${text}]`) as unknown[])[1] : JSON.parse(text)) as Record<string, unknown>;
       const verified = await this.checkReceipt(receipt, requested.request_id, receipt.key_id === requested.key_id && receipt.instruction !== undefined);
       comparePayout(requested, verified?.payout ?? await readRecord(receipt) as Record<string, string>);
     });

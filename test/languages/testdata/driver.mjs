@@ -14,7 +14,7 @@ const client = new CustodyClient({
   maxPendingRequests: script.max_pending_requests,
 });
 const methods = {
-  sign_payout: (call) => client.signPayout(call.payout),
+  sign_payout: (call) => client.signPayout(call.payout, call.first_payout),
   sign_message: (call) => client.signMessage(call.request_id, call.key_id, new TextEncoder().encode(call.message), call.accept_values),
   get_receipt: (call) => client.getReceipt(call.request_id),
   cancel_request: (call) => client.cancelRequest(call.request_id, call.key_id),

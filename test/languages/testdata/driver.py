@@ -19,7 +19,7 @@ client = CustodyClient(
     max_pending_requests=script["max_pending_requests"],
 )
 methods = {
-    "sign_payout": lambda call: client.sign_payout(call["payout"]),
+    "sign_payout": lambda call: client.sign_payout(call["payout"], first_payout=call.get("first_payout")),
     "sign_message": lambda call: client.sign_message(call["request_id"], call["key_id"], call["message"].encode(), accept_values=call.get("accept_values", ())),
     "get_receipt": lambda call: client.get_receipt(call["request_id"]),
     "cancel_request": lambda call: client.cancel_request(call["request_id"], call["key_id"]),
