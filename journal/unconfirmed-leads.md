@@ -71,8 +71,9 @@ After the release `de5420b3`, models listed what they had only read in the code,
 | bank | The guide keeps no batch lines, and the PostgreSQL example loses its IDs in a restore. | Fixed, [the first](bugs/bank-guide-keeps-no-batch-lines.md) and [the second](bugs/clients-postgres-restore-pays-twice.md). |
 | keys | A faulty leader moves block time by a ceremony's timeout. | [Fixed](bugs/leader-uses-up-answer-timeout.md) in version 6. |
 | gateway | A replacement gets `unavailable` in a stall of 2 s, because its lookup makes no progress for 1.5 s. At 80 ms and 30% replacements, over 10% of the payouts fail without any fault. | **Not tried.** A tester saw both at `4d226d08` and later. |
-| clients | A cut-off gateway's status 200, with `unavailable` in each result, clears its mark as stalled. | **Not tried.** By reading, it costs one further stall. |
-| payout files | A row without a scheme is sent if its lookup answers `archived`, although the logged payout may be private. | **Not tried.** It could show that payee to the parties. |
+| clients | A cut-off gateway's status 200, with `unavailable` in each result, clears its mark as stalled. | Reproduced, and [fixed](bugs/clients-unavailable-results-clear-stall.md). |
+| payout files | A row without a scheme is sent if its lookup answers `archived`, although the logged payout may be private. | Reproduced, and [fixed](bugs/clear-row-sent-for-archived-id.md). |
+| payout files | Without `--policy`, another cluster's withheld receipt can become `replaced`. | Reproduced in a unit test, and [fixed](bugs/foreign-withheld-receipt-as-replaced.md). |
 | operators | After an acknowledged loss of entries, the gate for planned work may overlook a joiner's later missing blocks. | Reproduced in a unit test, and [fixed](bugs/planned-work-overlooks-later-blocks.md). |
 | tests | The rolling upgrade and the rejoin failed, and a replica vanished. | [See below.](#failures-whose-errors-were-lost) |
 

@@ -8,7 +8,7 @@ Status: fixed. Rank 2.
 
 **Cause.** A file with an objection sends each logged row to fetch its receipt, and did not look at the kind of the logged message.
 
-**Fix.** A row without a scheme is refused locally if its lookup shows a private payout. A file without any objection has no lookups and is still sent in clear, as are the rows of an archived message; the manual says the first.
+**Fix.** A row without a scheme is refused locally if its lookup shows a private payout. A file without any objection has no lookups and is still sent in clear, as the manual says. The rows of an archived message were [fixed later](clear-row-sent-for-archived-id.md).
 
 The SDK's guard against a record that is sent as a message had a similar gap. It knew only the canonical encoding, so a record with Python's default spaces reached the parties.
 It now recognizes any encoding (`TestHasInstructionFindsARecordInAnyEncoding` in `receipt`).

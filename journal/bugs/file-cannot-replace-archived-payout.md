@@ -9,7 +9,7 @@ Status: fixed. Rank 2.
 **Cause.** The check of a replacement took its first payout only from a lookup.
 
 **Fix.** After `archived`, it takes that receipt from the earlier output or the withheld receipts, verifies it, and makes the same checks. So a file that brings both rows for the first time needs two runs, and the refusal says so.
-The clients' users add `replaced` from their records, as they could before; the manual's new advice now names the HTTP call.
+The clients were [fixed later](clients-cannot-replace-archived-payout.md).
 
 **A second find.** `--request-approval` has no earlier output, and so still refused the row, which could then never be approved. It now leaves that check to the run that signs (`TestApprovalRequestRefusesWhatSigningRefuses`).
 
