@@ -70,7 +70,7 @@ After the release `de5420b3`, models listed what they had only read in the code,
 | gateway | A revocation aborts an ordered lookup. | [No wrong answer](bugs/revocation-aborts-ordered-lookup.md), read. |
 | bank | The guide keeps no batch lines, and the PostgreSQL example loses its IDs in a restore. | Fixed, [the first](bugs/bank-guide-keeps-no-batch-lines.md) and [the second](bugs/clients-postgres-restore-pays-twice.md). |
 | keys | A faulty leader moves block time by a ceremony's timeout. | [Fixed](bugs/leader-uses-up-answer-timeout.md) in version 6. |
-| gateway | A replacement gets `unavailable` in a stall of 2 s, because its lookup makes no progress for 1.5 s. At 80 ms and 30% replacements, over 10% of the payouts fail without any fault. | **Not tried.** A tester saw both at `4d226d08` and later. |
+| gateway | A replacement gets `unavailable` in a stall of 2 s, because its lookup makes no progress for 1.5 s. At 80 ms and 30% replacements, over 10% of the payouts fail without any fault. | Both are fixed: [the stall](bugs/replacement-fails-in-a-short-stall.md) and [the load](bugs/replacement-lookups-yield-to-payouts.md). |
 | clients | A cut-off gateway's status 200, with `unavailable` in each result, clears its mark as stalled. | Reproduced, and [fixed](bugs/clients-unavailable-results-clear-stall.md). |
 | payout files | A row without a scheme is sent if its lookup answers `archived`, although the logged payout may be private. | Reproduced, and [fixed](bugs/clear-row-sent-for-archived-id.md). |
 | payout files | Without `--policy`, another cluster's withheld receipt can become `replaced`. | Reproduced in a unit test, and [fixed](bugs/foreign-withheld-receipt-as-replaced.md). |

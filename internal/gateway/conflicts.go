@@ -95,7 +95,7 @@ func (c *call) resolveConflicts(ctx context.Context, payouts []*privatePayout, s
 		return
 	}
 	compare := func(ctx context.Context, p *privatePayout) { c.compareLogged(ctx, p, secrets) }
-	startLookups(ctx, payouts, compare).waitForLookups(len(payouts) < payoutCount)
+	c.lookups.startLookups(ctx, payouts, compare).waitForLookups(len(payouts) < payoutCount)
 	c.searchSecrets(ctx, selectPayouts(payouts, func(p *privatePayout) bool { return p.isArchived }), untried)
 	for _, p := range selectPayouts(payouts, (*privatePayout).hasConflict) {
 		otherCause := ""

@@ -3,8 +3,10 @@ package gateway
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/sdk"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -24,6 +26,8 @@ type lookupCache struct {
 	signer Signer
 	// memory is charged for the large messages that the cache retains.
 	memory *reservation
+	// archiveWaitCount lookups are in progress and wait for an archive.
+	archiveWaitCount atomic.Int64
 
 	mutex   sync.Mutex // guards the fields below
 	entries map[string]*lookupEntry
@@ -98,7 +102,19 @@ func (l *lookupCache) getReceipt(ctx context.Context, requestID string) (*receip
 }
 
 func (l *lookupCache) fetchReceipt(ctx context.Context, requestID string) (*receipt.Receipt, error) {
-	signed, err := l.signer.GetReceipt(ctx, requestID)
+	var counted sync.Once
+	isCounted := false
+	signed, err := l.signer.GetReceipt(sdk.WithPrerequisite(ctx, func() {
+		counted.Do(func() {
+			isCounted = true
+			l.archiveWaitCount.Add(1)
+		})
+	}), requestID)
+	// A report that comes after the result must not count.
+	counted.Do(func() {})
+	if isCounted {
+		l.archiveWaitCount.Add(-1)
+	}
 	if err == nil && len(signed.Message) > includedMessageSize {
 		err = l.memory.reserveBytes(int64(len(signed.Message)))
 	}

@@ -155,7 +155,7 @@ func (c *call) signPayouts(payouts []*privatePayout, secrets []config.BlindingSe
 			// Their lookups began with the call, so these payouts can share the next round with the ready ones.
 			ready = nil
 		}
-		checks := startLookups(ctx, unchecked, c.checkPayout)
+		checks := c.lookups.startLookups(ctx, unchecked, c.checkPayout)
 		if len(ready) > 0 {
 			if err := c.signer.signRound(ctx, ready, !hasSent); err != nil {
 				checks.stopLookups()

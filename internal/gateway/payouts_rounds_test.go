@@ -14,6 +14,7 @@ import (
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/sdk"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/suite"
 )
@@ -114,6 +115,7 @@ type archiveSigner struct {
 
 func (s *archiveSigner) GetReceipt(ctx context.Context, requestID string) (*receipt.Receipt, error) {
 	if strings.HasPrefix(requestID, "old") {
+		sdk.GetArchiveWaitCallback(ctx)()
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()

@@ -44,6 +44,8 @@ const (
 	// classWrite is a call that fits baseEnvelopeLoad. Only such calls share an envelope.
 	classWrite callClass = iota
 	classLargeWrite
+	// classPrerequisite is a lookup that a write waits for. As classRead, it would fail that write in favor of the others.
+	classPrerequisite
 	classRead
 	classCount
 )
@@ -51,13 +53,16 @@ const (
 // A call is admitted while all calls in flight take less than the fraction total of the grant,
 // or those of its class less than reserved.
 var grantFractions = [classCount]struct{ total, reserved float64 }{
-	classWrite:      {1, 1.0 / 2},
-	classLargeWrite: {1, 1.0 / 2},
-	classRead:       {1.0 / 2, 1.0 / 128},
+	classWrite:        {1, 1.0 / 2},
+	classLargeWrite:   {1, 1.0 / 2},
+	classPrerequisite: {1, 1.0 / 2},
+	classRead:         {1.0 / 2, 1.0 / 128},
 }
 
 func (c *call) getClass() callClass {
 	switch {
+	case c.kind == protocol.KindLookups && c.onArchiveWait != nil:
+		return classPrerequisite
 	case c.kind == protocol.KindLookups || c.kind == protocol.KindAllowances:
 		return classRead
 	case c.load.exceedsLimit(baseEnvelopeLoad):
@@ -66,6 +71,9 @@ func (c *call) getClass() callClass {
 		return classWrite
 	}
 }
+
+// isReadOnly reports whether the calls of the class log nothing, and may fetch logged messages.
+func (c callClass) isReadOnly() bool { return c == classPrerequisite || c == classRead }
 
 // A verdict ends a call's wait for admission.
 type verdict int
@@ -161,7 +169,7 @@ func (a *admission) hasRoom(now time.Time, class callClass) bool { return a.getR
 
 // getRoom returns the credits that class may still take. They are negative after a call that exceeded them.
 func (a *admission) getRoom(now time.Time, class callClass) float64 {
-	if a.grant.Limit == 0 || a.getInFlight().byteCount >= maxInFlightBytes || class == classRead && a.hasMessageBacklog {
+	if a.grant.Limit == 0 || a.getInFlight().byteCount >= maxInFlightBytes || class.isReadOnly() && a.hasMessageBacklog {
 		return 0
 	}
 	queue, fractions := &a.queues[class], grantFractions[class]
@@ -202,7 +210,7 @@ func (a *admission) areReadsConfined() bool {
 // lacksCapacity reports whether the waiters of class wait for capacity, and not for the end of a stall or for a
 // larger grant. Reads that wait for the links or for the writes' part of the grant do, because it does not grow for them.
 func (a *admission) lacksCapacity(now time.Time, class callClass) bool {
-	isConfined := class == classRead && (a.hasMessageBacklog || a.areReadsConfined())
+	isConfined := class.isReadOnly() && a.hasMessageBacklog || class == classRead && a.areReadsConfined()
 	return !a.isRecovering && (a.grant.IsSaturated || isConfined && now.Sub(a.answeredAt) < maxAnswerGap)
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/network/credit"
+	"github.com/purlane/custody/internal/protocol"
 )
 
 func TestEnvelopeGapFollowsConcurrencyAndBacklog(t *testing.T) {
@@ -91,5 +92,13 @@ func TestLargeGrantKeepsTheByteLimitOfAnEnvelope(t *testing.T) {
 	}
 	if size := 1024 * len(b.complete[0]); size != baseEnvelopeLoad.byteCount {
 		t.Errorf("the envelope has %d bytes, expected %d", size, baseEnvelopeLoad.byteCount)
+	}
+}
+
+// An envelope releases its whole load to the class of its first item.
+func TestLookupsOfDifferentClassesShareNoEnvelope(t *testing.T) {
+	read, prerequisite := call{kind: protocol.KindLookups}, call{kind: protocol.KindLookups, onArchiveWait: func() {}}
+	if read.getBatcherKey() == prerequisite.getBatcherKey() {
+		t.Errorf("both calls have the batcher key %v", read.getBatcherKey())
 	}
 }

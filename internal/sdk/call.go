@@ -29,6 +29,8 @@ type call struct {
 	// A large call admits no further part after sendDeadline.
 	sendDeadline time.Time
 	load         load
+	// onArchiveWait is nil unless ctx comes from WithPrerequisite.
+	onArchiveWait func()
 	// done is closed when the call is refused, or when openCount falls to 0.
 	done chan struct{}
 
@@ -85,6 +87,7 @@ func (e *Engine) RunCall(ctx context.Context, kind protocol.EnvelopeKind, reques
 		var kept []int
 		kept, positions = deferPositions(requests, positions)
 		c := &call{ctx: ctx, kind: kind, arrivedAt: arrivedAt, sendDeadline: e.computeSendDeadline(ctx, arrivedAt), done: make(chan struct{}), results: results}
+		c.onArchiveWait = GetArchiveWaitCallback(ctx)
 		c.copyRequests(requests, kept, e.messages.estimateResponseSize(kind))
 		isSent, err := e.waitForCall(c, timeout.C)
 		if !isSent && isFirst {

@@ -53,8 +53,18 @@ type release struct {
 	load  load
 	// isAnswered means that the cluster has answered the load.
 	isAnswered bool
-	// endedKind is set if an envelope of that kind has ended.
-	endedKind protocol.EnvelopeKind
+	// endedKey is set if an envelope of that batcher has ended.
+	endedKey batcherKey
+}
+
+// A batcherKey identifies the calls that may share an envelope, whose load is released to one class.
+type batcherKey struct {
+	kind           protocol.EnvelopeKind
+	isPrerequisite bool
+}
+
+func (c *call) getBatcherKey() batcherKey {
+	return batcherKey{c.kind, c.getClass() == classPrerequisite}
 }
 
 // dispatcher is the one goroutine that admits calls and merges them into envelopes.
@@ -83,7 +93,7 @@ type dispatcher struct {
 
 	// The goroutine owns the fields below.
 	admission admission
-	batchers  map[protocol.EnvelopeKind]*batcher
+	batchers  map[batcherKey]*batcher
 }
 
 func newDispatcher(engine *Engine) *dispatcher {
@@ -91,12 +101,12 @@ func newDispatcher(engine *Engine) *dispatcher {
 		engine:   engine,
 		wake:     make(chan struct{}, 1),
 		releases: make(chan release, releaseQueueSize),
-		batchers: make(map[protocol.EnvelopeKind]*batcher),
+		batchers: map[batcherKey]*batcher{{protocol.KindLookups, true}: {jitter: rand.Float64()}},
 	}
 	d.grant.Store(new(credit.Grant))
 	d.admission.maxWait = engine.config.CallTimeout - signingAllowance
 	for _, kind := range []protocol.EnvelopeKind{protocol.KindRequests, protocol.KindCancellations, protocol.KindLookups, protocol.KindAllowances, protocol.KindKeys} {
-		d.batchers[kind] = &batcher{jitter: rand.Float64()}
+		d.batchers[batcherKey{kind: kind}] = &batcher{jitter: rand.Float64()}
 	}
 	return d
 }
@@ -164,8 +174,8 @@ func (d *dispatcher) dispatchCalls() {
 
 func (d *dispatcher) applyRelease(now time.Time, released release) {
 	d.admission.releaseLoad(now, released.class, released.load, released.isAnswered)
-	if released.endedKind != 0 {
-		d.batchers[released.endedKind].inFlightCount--
+	if released.endedKey.kind != 0 {
+		d.batchers[released.endedKey].inFlightCount--
 		d.admission.envelopeCount--
 	}
 }
@@ -186,7 +196,7 @@ func (d *dispatcher) admitCalls(now time.Time) {
 	for _, decided := range d.admission.decideCalls(now) {
 		switch decided.verdict {
 		case verdictAdmitted:
-			d.batchers[decided.kind].addCall(now, decided, d.admission.grant)
+			d.batchers[decided.getBatcherKey()].addCall(now, decided, d.admission.grant)
 		case verdictOverloaded:
 			decided.refuseCall(ErrOverloaded)
 		case verdictCutOff:
@@ -219,11 +229,11 @@ func (d *dispatcher) describeExpiry(now time.Time) error {
 // startEnvelopes returns the time to the next step, if there is unsent work.
 func (d *dispatcher) startEnvelopes(now time.Time) (delay time.Duration, isBusy bool) {
 	delay, isBusy = busyPingInterval, d.admission.getWaiting().requestCount > 0
-	for kind, merged := range d.batchers {
+	for key, merged := range d.batchers {
 		envelopes, remainingGap := merged.takeEnvelopes(now, d.admission.grant)
 		d.admission.envelopeCount += len(envelopes)
 		for _, items := range envelopes {
-			go d.engine.runEnvelope(kind, items)
+			go d.engine.runEnvelope(key.kind, items)
 		}
 		if remainingGap > 0 {
 			delay, isBusy = min(delay, remainingGap), true

@@ -37,8 +37,8 @@ type envelope struct {
 // runEnvelope sends those of items that a caller still waits for, and returns once
 // each has its result and has released its load.
 func (e *Engine) runEnvelope(kind protocol.EnvelopeKind, items []item) {
-	startedAt := time.Now()
-	endFlight := sync.OnceFunc(func() { e.dispatcher.releaseLoad(release{endedKind: kind}) })
+	startedAt, key := time.Now(), items[0].call.getBatcherKey()
+	endFlight := sync.OnceFunc(func() { e.dispatcher.releaseLoad(release{endedKey: key}) })
 	defer endFlight()
 	byteCount, unorderedBytes := int64(measureItems(items).byteCount), e.unorderedBytes[items[0].call.getClass()]
 	if unorderedBytes.Acquire(e.ctx, byteCount) != nil {

@@ -99,6 +99,7 @@ func (s *submission) readOwners(positions []uint32) (complete []loggedRequest) {
 		if len(logged.message) > 0 {
 			complete = append(complete, logged)
 		} else {
+			s.items[position].reportArchiveWait()
 			incomplete = append(incomplete, logged)
 		}
 	}

@@ -74,7 +74,7 @@ type modelEnvelope struct {
 	ticket *credit.Ticket
 }
 
-var modelKinds = [classCount]protocol.EnvelopeKind{protocol.KindRequests, protocol.KindRequests, protocol.KindLookups}
+var modelKinds = [classCount]protocol.EnvelopeKind{protocol.KindRequests, protocol.KindRequests, protocol.KindLookups, protocol.KindLookups}
 
 // newQueueModel returns a model with one connected client for each of clientCount submitters.
 func newQueueModel(clientCount int) *queueModel {
@@ -132,7 +132,7 @@ func (m *queueModel) commitEnvelopes() {
 		switch committed := m.committing[0]; {
 		case committed.owner.holdsSubmissions:
 			committed.ticket.CloseJob(m.now.Add(-m.roundTrip), committed.sentAt)
-		case m.readDelay > 0 && committed.items[0].call.getClass() == classRead:
+		case m.readDelay > 0 && committed.items[0].call.getClass().isReadOnly():
 			m.reading = append(m.reading, committed)
 		default:
 			m.signing = append(m.signing, committed)
@@ -151,7 +151,7 @@ func (m *queueModel) answerEnvelopes(work float64) {
 	for m.spareWork += work; len(m.queued) > 0; m.queued = m.queued[1:] {
 		next := m.queued[0]
 		class, done := next.items[0].call.getClass(), measureItems(next.items)
-		neededWork := float64(m.envelopeCost + done.requestCount*[]int{1, 1, m.readCost}[class])
+		neededWork := float64(m.envelopeCost + done.requestCount*[]int{1, 1, m.readCost, m.readCost}[class])
 		if m.spareWork < neededWork {
 			return
 		}
@@ -195,7 +195,11 @@ func (m *queueModel) exchangePing(client *modelClient) {
 
 // addCall makes one item for each callLoad.requestCount requests of the call.
 func (m *queueModel) addCall(client *modelClient, kind protocol.EnvelopeKind, size load) *call {
-	added := &call{kind: kind, arrivedAt: m.now, sendDeadline: m.now.Add(client.admission.maxWait)}
+	return m.enqueueCall(client, &call{kind: kind}, size)
+}
+
+func (m *queueModel) enqueueCall(client *modelClient, added *call, size load) *call {
+	added.arrivedAt, added.sendDeadline = m.now, m.now.Add(client.admission.maxWait)
 	itemCount := size.requestCount / callLoad.requestCount
 	for range itemCount {
 		part := load{size.requestCount / itemCount, size.byteCount / itemCount, size.responseByteCount / itemCount}
@@ -214,7 +218,11 @@ func (m *queueModel) admitCalls(client *modelClient) {
 			size.responseByteCount = (m.readCost - 1) * 1024 * size.requestCount
 		}
 		for client.arrivals[class] += float64(client.rates[class]) * modelStep.Seconds(); client.arrivals[class] >= float64(size.requestCount); client.arrivals[class] -= float64(size.requestCount) {
-			m.addCall(client, kind, size)
+			added := &call{kind: kind}
+			if callClass(class) == classPrerequisite {
+				added.onArchiveWait = func() {}
+			}
+			m.enqueueCall(client, added, size)
 		}
 	}
 	m.applyVerdicts(client)

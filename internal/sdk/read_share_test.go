@@ -101,3 +101,30 @@ func TestExcessReadsBesideClosedLoopWritersAreRefusedInTime(t *testing.T) {
 		}
 	}
 }
+
+// The load is 5,000 payouts a second, of which 30% are replacements with two lookups each.
+func TestLookupsOfReplacementsAreNotRefusedBesideTheirWrites(t *testing.T) {
+	for _, stall := range []time.Duration{0, 2 * time.Second} {
+		m := newQueueModel(1)
+		m.roundTrip, m.baseLatency, m.readDelay, m.readCost = 80*time.Millisecond, 300*time.Millisecond, 160*time.Millisecond, 2
+		m.clients[0].rates[classPrerequisite] = 3000
+		m.runWrites(10*time.Second, 5000, 14_000)
+		m.runLoad(stall, 0)
+		m.runLoad(20*time.Second, 14_000)
+		for _, class := range []callClass{classWrite, classPrerequisite} {
+			if results, maxLatency := m.getResults(class), stall+time.Second; results.refusalCount != 0 || results.totalAnswerCount < 29*m.clients[0].rates[class] || results.p99 > maxLatency {
+				t.Errorf("with a stall of %v, class %d got %d refusals, %d answers and a p99 of %v, expected none, all and at most %v", stall, class, results.refusalCount, results.totalAnswerCount, results.p99, maxLatency)
+			}
+		}
+	}
+}
+
+func TestOverloadOfLookupsOfReplacementsRefusesNoWrite(t *testing.T) {
+	m := newQueueModel(1)
+	m.readDelay, m.readCost, m.clients[0].rates[classPrerequisite] = 2*m.roundTrip, 2, 30_000
+	m.runWrites(20*time.Second, 4000, 12_000)
+	if lookups := m.getResults(classPrerequisite); lookups.refusalCount == 0 || lookups.p99 >= 2*time.Second {
+		t.Errorf("the lookups got %d refusals and a p99 of %v, expected some and under 2s", lookups.refusalCount, lookups.p99)
+	}
+	requireNoRefusal(t, m, 2*time.Second)
+}

@@ -57,6 +57,7 @@ func (v *envelope) submitAfterSplit() {
 	old, fresh := v.dividePositions()
 	v.oldPositions, v.isSplit, v.isOld = nil, true, true
 	v.engine.metrics.splitEnvelopes.Inc()
+	v.watchArchiveWait(old)
 	oldLoad, freshLoad := v.measurePositions(old), v.measurePositions(fresh)
 	// The parts end with v, so v stays open while they run.
 	v.addOpenCount(1)
@@ -146,7 +147,7 @@ func (v *envelope) takePart(positions []uint32) *envelope {
 // returnToFirst reports whether the result for position is a refusal that the first envelope can still
 // contradict. It has then reopened the request there, without its credits. An ID that is logged stays so, and a read logs nothing.
 func (v *envelope) returnToFirst(position uint32, result Result) bool {
-	if v.first == nil || v.items[position].call.getClass() == classRead {
+	if v.first == nil || v.items[position].call.getClass().isReadOnly() {
 		return false
 	}
 	refusal, isRefusal := errors.AsType[*RefusalError](result.Err)
