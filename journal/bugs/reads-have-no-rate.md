@@ -11,6 +11,6 @@ Status: fixed. Rank 2.
 **Fix.** An ordered envelope pays for two reads of each position at each party, over all its submissions and connections. Further reads wait for their submitter's rate: 2 MiB a second after a burst of 16 MiB.
 One rate for all reads would have had to be either too low for honest lookups on a fast link, or no bound on a slow one.
 
-**Cost.** The SDK reads a position once, and again only while an archive is slow or after a fault. Over 8,000 such repeats a second now wait. The first two reads are paid at the response size that the client states, which it can understate.
+**Cost.** The SDK reads a position once, and again only while an archive is slow or after a fault. Over 8,000 such repeats a second now wait. The first two reads are paid at the response size that the client states. [An understated size](understated-response-size.md) was fixed later.
 
 **Test.** `TestRepeatedReadsOfAnEnvelopeAreLimitedByRate` and `TestOnlyTheRepeatedReadsOfASubmitterWaitForItsRate` fail without the fix.

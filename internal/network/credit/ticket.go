@@ -31,8 +31,8 @@ type Ticket struct {
 func (c *Client) OpenTicket(now time.Time, requestCount, byteCount int) *Ticket {
 	c.window.mutex.Lock()
 	defer c.window.mutex.Unlock()
-	opened := &Ticket{client: c, cost: EnvelopeCost + ComputeCost(requestCount, byteCount), precedingCost: c.openedCost, openedAt: now}
-	c.openedCost, opened.unreleasedElement = c.openedCost+opened.cost, c.unreleased.PushBack(opened)
+	opened := &Ticket{client: c, cost: EnvelopeCost + ComputeCost(requestCount, byteCount), openedAt: now}
+	opened.chargeOverdraft()
 	if c.throughput.isIdle(now) {
 		c.latencies = latencies{}
 	}
@@ -64,6 +64,20 @@ func (t *Ticket) MarkOld() {
 	t.client.window.mutex.Lock()
 	defer t.client.window.mutex.Unlock()
 	t.releaseOverdraft()
+}
+
+// MarkRevived undoes MarkOld for an envelope that this party submits after all. It then follows the client's other tickets.
+func (t *Ticket) MarkRevived() {
+	t.client.window.mutex.Lock()
+	defer t.client.window.mutex.Unlock()
+	t.chargeOverdraft()
+}
+
+func (t *Ticket) chargeOverdraft() {
+	if c := t.client; t.unreleasedElement == nil {
+		t.precedingCost, t.unreleasedElement = c.openedCost, c.unreleased.PushBack(t)
+		c.openedCost += t.cost
+	}
 }
 
 func (t *Ticket) releaseOverdraft() {

@@ -37,9 +37,9 @@ func (s *Server) registerCreditMetrics() {
 		func(status credit.Status) float64 { return float64(status.SaturatedCount) })
 }
 
-func (c *connection) openTicket(envelope *protocol.Envelope, responseByteCount uint32) *credit.Ticket {
-	requestCount := len(envelope.Requests)
-	return c.credits.OpenTicket(time.Now(), requestCount, len(envelope.Bytes)+min(int(responseByteCount), requestCount*maxResponseSize))
+// computePaidSize returns the bytes that the credits of envelope pay for.
+func computePaidSize(envelope *protocol.Envelope, responseByteCount uint32) int {
+	return len(envelope.Bytes) + min(int(responseByteCount), len(envelope.Requests)*maxResponseSize)
 }
 
 // yieldToOthers waits while running exceeds its client's grant and others lack capacity. It ends the wait once a
@@ -56,6 +56,8 @@ func (c *connection) yieldToOthers(ctx context.Context, running *submission, dec
 	}
 	acknowledged, stopWatching := c.server.config.WatchEnvelope(running.envelope.Digest)
 	defer stopWatching()
+	// A stale envelope that is ordered after all must count again. Otherwise the caller closes the ticket.
+	defer running.ticket.MarkRevived()
 	// The expiry also shows a wait in the sockets, but comes from a clock that may be slow.
 	lifetime := min(time.Until(time.UnixMilli(int64(running.envelope.NotAfterMS)))+protocol.MaxClockSkew, protocol.DefaultEnvelopeLifetime)
 	staleAt := time.Now().Add(lifetime - mempool.MinAwaitedLifetime)

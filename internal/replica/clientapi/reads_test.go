@@ -1,25 +1,33 @@
 package clientapi
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/internal/replica/chain"
 	"github.com/purlane/custody/internal/replica/relay/relaytest"
 	"github.com/purlane/custody/internal/replica/state"
+	"github.com/purlane/custody/test/assert"
 )
 
 // decideRequests returns a decided envelope with readItemCount messages of the largest size.
 func (f *fixture) decideRequests(submitterID string) *protocol.Envelope {
 	envelope := f.buildRequests(submitterID, readItemCount)
-	checkpoint := f.log.AppendRecords(relaytest.NewRequest([32]byte{}, []byte("m")))
+	f.decideEnvelope(envelope, []byte("m"))
+	return envelope
+}
+
+// decideEnvelope gives each position of envelope a new entry with loggedMessage.
+func (f *fixture) decideEnvelope(envelope *protocol.Envelope, loggedMessage []byte) {
+	checkpoint := f.log.AppendRecords(relaytest.NewRequest([32]byte{}, loggedMessage))
 	applied := newBlock(envelope, &state.Outcome{Applied: true, Indexes: slices.Repeat([]uint64{checkpoint.Size - 1}, readItemCount)})
 	applied.Head = chain.TreeHead{Size: checkpoint.Size, Root: [32]byte(checkpoint.Root)}
 	f.config.Outcomes.RecordBlock(applied)
-	return envelope
 }
 
 // readItemCount messages of the largest size have 1 MiB.
@@ -48,6 +56,32 @@ func TestRepeatedReadsOfAnEnvelopeAreLimitedByRate(t *testing.T) {
 	for range readCount {
 		c := f.dialAs("backend")
 		c.readAll(envelope)
+		c.Close()
+	}
+	if duration := time.Since(startedAt); duration < minDuration {
+		t.Errorf("%d reads of 1 MiB took %s, expected at least %s", readCount, duration, minDuration)
+	}
+}
+
+// decideLookups returns a decided envelope of readItemCount lookups, whose messages have the largest size.
+func (f *fixture) decideLookups(prefix string) *protocol.Envelope {
+	builder := protocol.NewEnvelopeBuilderOfKind(protocol.KindLookups, "backend")
+	for index := range readItemCount {
+		builder.AddRequest(fmt.Sprint(prefix, "-", index), "", nil)
+	}
+	envelope := assert.RequireValue(protocol.ParseEnvelope(builder.Sign(f.log.Genesis.ClusterID(), time.Now().Add(protocol.DefaultEnvelopeLifetime), protocoltest.DeriveKey("backend"))))
+	f.decideEnvelope(envelope, make([]byte, protocol.MaxMessageSize))
+	return envelope
+}
+
+func TestFirstReadsBeyondTheStatedSizeAreLimitedByRate(t *testing.T) {
+	// No envelope states a response. The burst pays for 16 reads, and the others get 2 MiB a second.
+	const readCount, minDuration = 16 + 3, time.Second
+	f := startFixture(t)
+	startedAt := time.Now()
+	for index := range readCount {
+		c := f.dialAs("backend")
+		c.readAll(f.decideLookups(fmt.Sprint(index)))
 		c.Close()
 	}
 	if duration := time.Since(startedAt); duration < minDuration {

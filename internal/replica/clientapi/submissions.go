@@ -108,8 +108,9 @@ func (c *connection) openSubmission(submit *wire.Submit) error {
 	opened := &submission{id: submit.SubmissionId, envelope: envelope, cancel: cancel, yielded: make(chan struct{}), previousYielded: c.lastYielded}
 	c.lastYielded = opened.yielded
 	if c.submitterID != "" && envelope.Kind.HasSubmitter() {
-		opened.ticket = c.openTicket(envelope, submit.ResponseByteCount)
-		opened.signing = relay.NewSubmission(ctx, envelope, opened.ticket)
+		paidSize := computePaidSize(envelope, submit.ResponseByteCount)
+		opened.ticket = c.credits.OpenTicket(time.Now(), len(envelope.Requests), paidSize)
+		opened.signing = relay.NewSubmission(ctx, envelope, opened.ticket, paidSize)
 	}
 	c.mutex.Lock()
 	c.submissions[opened.id] = opened

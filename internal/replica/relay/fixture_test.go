@@ -221,7 +221,7 @@ type testSubmission struct {
 func (f *fixture) openSubmission(envelope []byte) *testSubmission {
 	ctx, cancel := context.WithCancelCause(f.t.Context())
 	parsed := assert.RequireValue(protocol.ParseEnvelope(envelope))
-	submission := &testSubmission{relay.NewSubmission(ctx, parsed, new(credit.Window).AddClient("").OpenTicket(time.Now(), len(parsed.Requests), 0)), parsed, cancel}
+	submission := &testSubmission{relay.NewSubmission(ctx, parsed, new(credit.Window).AddClient("").OpenTicket(time.Now(), len(parsed.Requests), 0), len(envelope)), parsed, cancel}
 	f.submissions.Store(uint64(1), submission.Submission)
 	return submission
 }

@@ -25,6 +25,8 @@ type Submission struct {
 	ticket   *credit.Ticket
 	// openJobCount jobs of first sessions are unanswered.
 	openJobCount atomic.Int32
+	// prepaidByteCount is what remains for the messages of prepaid reads. It can be negative.
+	prepaidByteCount atomic.Int64
 	// decided is closed once the fields below are set.
 	decided   chan struct{}
 	indexes   []uint64
@@ -33,8 +35,11 @@ type Submission struct {
 }
 
 // NewSubmission returns a submission without an outcome. Its jobs are refused when ctx ends.
-func NewSubmission(ctx context.Context, envelope *protocol.Envelope, ticket *credit.Ticket) *Submission {
-	return &Submission{ctx: ctx, envelope: envelope, ticket: ticket, decided: make(chan struct{})}
+// paidSize is the number of bytes that ticket covers.
+func NewSubmission(ctx context.Context, envelope *protocol.Envelope, ticket *credit.Ticket, paidSize int) *Submission {
+	c := &Submission{ctx: ctx, envelope: envelope, ticket: ticket, decided: make(chan struct{})}
+	c.prepaidByteCount.Store(prepaidReadCount * int64(paidSize))
+	return c
 }
 
 // SetOutcome takes the Indexes of the envelope's state.Outcome, and the size of the
