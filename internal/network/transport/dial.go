@@ -41,6 +41,9 @@ type Endpoint struct {
 	AcceptsAnyKey bool
 }
 
+// A Connector opens a socket to address.
+type Connector func(ctx context.Context, address string) (net.Conn, error)
+
 // Dial connects to endpoint on lane. The connection ends with ctx.
 func (i *Identity) Dial(ctx context.Context, endpoint Endpoint, lane Lane) (_ *Conn, err error) {
 	defer func() {
@@ -64,7 +67,7 @@ func (i *Identity) Dial(ctx context.Context, endpoint Endpoint, lane Lane) (_ *C
 func (i *Identity) dialStripe(ctx context.Context, endpoint Endpoint, lane Lane) (*stripe, error) {
 	handshakeCtx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	tcpConn, err := connectTCP(handshakeCtx, endpoint.Address)
+	tcpConn, err := i.Connect(handshakeCtx, endpoint.Address)
 	if err != nil {
 		return nil, err
 	}

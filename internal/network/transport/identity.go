@@ -13,6 +13,9 @@ import (
 // Identity is an Ed25519 key in a self-signed certificate. Peers authenticate only
 // the key. The other fields of the certificate carry an Instance.
 type Identity struct {
+	// Connect opens each socket of Dial. It uses TCP, unless a test on a virtual clock replaces it.
+	Connect Connector
+
 	privateKey  ed25519.PrivateKey
 	instanceID  string
 	startTime   time.Time
@@ -27,7 +30,7 @@ type Identity struct {
 // NewIdentity returns the TLS identity of privateKey.
 func NewIdentity(privateKey ed25519.PrivateKey) (*Identity, error) {
 	identity := &Identity{
-		privateKey: privateKey, instanceID: rand.Text(), startTime: time.Now(),
+		Connect: connectTCP, privateKey: privateKey, instanceID: rand.Text(), startTime: time.Now(),
 		measureRoundTrip: func(s *socket) time.Duration { return s.getSendState().minRoundTrip },
 	}
 	var err error

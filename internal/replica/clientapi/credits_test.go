@@ -2,6 +2,7 @@ package clientapi
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/purlane/custody/internal/network/credit"
@@ -50,18 +51,25 @@ func (f *fixture) startYielding(t *testing.T, envelopeCount uint64) (flooder cli
 
 func TestEnvelopeBeyondTheGrantWaitsForEarlierOnesWhileOthersAreSaturated(t *testing.T) {
 	const envelopeCount = 12
-	f := startFixture(t)
-	flooder, admittedCount := f.startYielding(t, envelopeCount)
-	for id := range uint64(admittedCount) {
-		flooder.Send(&wire.ClientRequest{Body: &wire.ClientRequest_Release{Release: id}})
-	}
-	relaytest.WaitUntil(t, "all envelopes are submitted", func() bool { return admittedCount+len(f.submitted) == envelopeCount })
+	synctest.Test(t, func(t *testing.T) {
+		f := startMemoryFixture(t)
+		flooder, admittedCount := f.startYielding(t, envelopeCount)
+		for id := range uint64(admittedCount) {
+			flooder.Send(&wire.ClientRequest{Body: &wire.ClientRequest_Release{Release: id}})
+		}
+		relaytest.WaitUntil(t, "all envelopes are submitted", func() bool { return admittedCount+len(f.submitted) == envelopeCount })
+	})
 }
 
 func TestEnvelopeBeyondTheGrantIsSubmittedOnceAPeerHasIt(t *testing.T) {
 	const envelopeCount = 12
-	f := startFixture(t)
-	_, admittedCount := f.startYielding(t, envelopeCount)
-	close(f.acknowledged)
-	relaytest.WaitUntil(t, "all envelopes are submitted", func() bool { return admittedCount+len(f.submitted) == envelopeCount })
+	synctest.Test(t, func(t *testing.T) {
+		f := startMemoryFixture(t)
+		_, admittedCount := f.startYielding(t, envelopeCount)
+		close(f.acknowledged)
+		synctest.Wait()
+		if count := admittedCount + len(f.submitted); count != envelopeCount {
+			t.Errorf("%d envelopes were submitted at the acknowledgement, expected %d", count, envelopeCount)
+		}
+	})
 }

@@ -30,9 +30,11 @@ import (
 // fixture is a server with the submitters "backend" and "other". The test orders envelopes.
 type fixture struct {
 	*Server
-	t            *testing.T
-	log          *relaytest.Log
-	endpoint     transport.Endpoint
+	t        *testing.T
+	log      *relaytest.Log
+	endpoint transport.Endpoint
+	// connect is nil unless the server is in memory.
+	connect      transport.Connector
 	isRecovering atomic.Bool
 	// submitted receives each envelope that the state admits.
 	submitted chan *protocol.Envelope
@@ -41,6 +43,19 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T, edits ...func(*Server)) *fixture {
+	f := newFixture(t, edits...)
+	f.endpoint = relaytest.ServeConnections(t, f.log.Secrets(1).ReplicaKey, f.ServeConnection)
+	return f
+}
+
+// startMemoryFixture is for the clock of testing/synctest.
+func startMemoryFixture(t *testing.T, edits ...func(*Server)) *fixture {
+	f := newFixture(t, edits...)
+	f.endpoint, f.connect = relaytest.ServeInMemory(t, f.log.Secrets(1).ReplicaKey, f.ServeConnection)
+	return f
+}
+
+func newFixture(t *testing.T, edits ...func(*Server)) *fixture {
 	f := &fixture{t: t, log: relaytest.NewLog(t, 0), submitted: make(chan *protocol.Envelope, 128), acknowledged: make(chan struct{})}
 	store := assert.RequireValue(storage.Open(t.TempDir(), relaytest.Logger, nil))
 	t.Cleanup(func() { _ = store.Close() })
@@ -66,11 +81,13 @@ func startFixture(t *testing.T, edits ...func(*Server)) *fixture {
 	for _, edit := range edits {
 		edit(f.Server)
 	}
-	f.endpoint = relaytest.ServeConnections(t, f.log.Secrets(1).ReplicaKey, f.ServeConnection)
-	for _, id := range []string{"backend", "other"} {
-		f.applyEnvelope(f.buildProposal(governance.AddSubmitter(id, protocoltest.GetPublicKey(protocoltest.DeriveKey(id)))))
-	}
+	f.addSubmitter("backend")
+	f.addSubmitter("other")
 	return f
+}
+
+func (f *fixture) addSubmitter(id string) {
+	f.applyEnvelope(f.buildProposal(governance.AddSubmitter(id, protocoltest.GetPublicKey(protocoltest.DeriveKey(id)))))
 }
 
 func (f *fixture) buildProposal(operation governance.Operation) *protocol.Envelope {
@@ -115,7 +132,11 @@ type client struct {
 }
 
 func (f *fixture) dialAs(label string) client {
-	return client{assert.RequireValue(relaytest.NewIdentity(f.t, protocoltest.DeriveKey(label)).Dial(f.t.Context(), f.endpoint, transport.LaneClient)), f.t}
+	identity := relaytest.NewIdentity(f.t, protocoltest.DeriveKey(label))
+	if f.connect != nil {
+		identity.Connect = f.connect
+	}
+	return client{assert.RequireValue(identity.Dial(f.t.Context(), f.endpoint, transport.LaneClient)), f.t}
 }
 
 var pingRequest = &wire.ClientRequest{Body: &wire.ClientRequest_Ping{Ping: true}}

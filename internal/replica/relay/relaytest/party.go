@@ -64,6 +64,10 @@ func ServeConnections(t testing.TB, key ed25519.PrivateKey, handle func(*transpo
 	if err != nil {
 		t.Fatal(err)
 	}
+	return serveListener(t, listener, key, handle)
+}
+
+func serveListener(t testing.TB, listener net.Listener, key ed25519.PrivateKey, handle func(*transport.Conn)) transport.Endpoint {
 	identity := NewIdentity(t, key)
 	StartService(t, func(ctx context.Context) {
 		identity.Serve(ctx, listener, Logger, func(transport.Lane, ed25519.PublicKey) bool { return true }, handle)
