@@ -15,3 +15,4 @@ Status: fixed. Rank 2.
 **Test.** `TestArchivingSurvivesFirstStartOfReplica` in `internal/replica/storage`.
 
 **Later.** `store archive` and its tests were removed when [the replica took over archiving](../archive.md).
+No command archives beside a replica any more, so the case has no test.

@@ -13,4 +13,4 @@ After an archive had been unmounted, it logged `found missing or damaged objects
 
 **Cost.** Two further requests for each absent object, and so for each upload.
 
-**Tests.** `TestRestoredBackupReportsNoDamage`, `TestUnmountedArchiveCausesNoDamageReport`.
+**Tests.** `TestRestoredBackupReportsNoCorruption`, `TestUnmountedArchiveCausesNoCorruptionReport`.

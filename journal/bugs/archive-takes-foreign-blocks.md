@@ -15,6 +15,6 @@ The command asks the replica to repair it.
 
 **Cost.** A run that has something to move reads the whole retained chain once.
 
-**Tests.** `TestArchiveStopsAtForeignBlockInsideSegment`, `TestArchiveStopsAtBrokenLinkInLaterSegment`, `TestArchiveVerifiesCertificateBelowGap`, `TestCheckOfForeignBlockSchedulesRepair`.
+**Tests.** `TestArchiveStopsAtForeignBlockInsideSegment`, `TestArchiveStopsAtBrokenLinkInLaterSegment`, `TestArchiveVerifiesCertificateBelowGap`, `TestCheckOfMismatchedBlockSchedulesRepair`.
 
-**Later.** `store archive` and its tests were removed when [the replica took over archiving](../archive.md). `TestDamagedOrForeignLocalDataIsNotArchived` covers this case there.
+**Later.** `store archive` and its tests were removed when [the replica took over archiving](../archive.md). `TestCorruptOrMismatchedLocalDataIsNotArchived` covers this case there.

@@ -14,4 +14,4 @@ Status: fixed. Rank 2.
 
 **Cost.** About six small requests for each proposal instead of two large ones. Each run still reads every proposal.
 
-**Test.** `TestLedgerIsReadWhileAuditsUseUpTileBudget` in internal/verify/logclient.
+**Test.** `TestGovernanceStateIsReadWhileAuditsUseUpTileBudget` in internal/verify/logclient.

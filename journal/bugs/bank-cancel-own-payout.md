@@ -24,3 +24,5 @@ of three parties, as relayed by the gateway.
 
 **Test.** `TestProcedures/ReissueTablePaysEachDebtOnce`, `TestLoggedMessageEqualsTheRowWithItsFields`, `TestOtherPayoutDiffersAfterNormalization`,
 `TestUnreadMessageIsAConflictOnlyUnderAnotherKey`.
+
+**Later.** `TestLoggedPayoutPermitsOnlyASafeReissue` and `TestUnreadMessageDecidesNothing` have replaced the last two tests.

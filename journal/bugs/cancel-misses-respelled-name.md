@@ -16,3 +16,5 @@ transliteration that changes the consonants of every word, still gives 3; the er
 **Cost.** A thief's payout with your amount, no account and a word of your payee's name needs the banks' answer before the reissue.
 
 **Test.** `TestAnotherSpellingOfANameIsNoOtherPayee`. All 38 of its undecided cases failed without the fix.
+
+**Later.** That test went with the comparison of names. No name now proves another payee, which `TestLoggedPayoutPermitsOnlyASafeReissue` checks.

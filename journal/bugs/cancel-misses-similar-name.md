@@ -14,3 +14,5 @@ The manual says so, and the error shows both names. `custody bank` pays no payou
 **Cost.** More of a thief's payouts without an account need the banks' answer before the reissue.
 
 **Test.** `TestAnotherSpellingOfANameIsNoOtherPayee`. Its 12 new pairs of spellings failed without the fix.
+
+**Later.** That test went with the comparison of names. No name now proves another payee, which `TestLoggedPayoutPermitsOnlyASafeReissue` checks.

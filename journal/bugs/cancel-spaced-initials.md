@@ -13,3 +13,5 @@ Status: fixed. Rank 2.
 **Cost.** None.
 
 **Test.** `TestAnotherSpellingOfANameIsNoOtherPayee` in `internal/payoutfile`; its three new pairs failed before the fix.
+
+**Later.** That test went with the comparison of names. No name now proves another payee, which `TestLoggedPayoutPermitsOnlyASafeReissue` checks.

@@ -15,3 +15,5 @@ Status: fixed. Rank 2.
 **Test.** `TestSeveralClientsAdaptToAnyBaseLatency` in `internal/sdk`.
 
 **Without the fix.** The test fails without the rule that raises the base latency. The earlier window was not put back.
+
+**Later.** The parties now grant [credits](../credits.md), and `TestSeveralClientsAdaptToSlowDisksAndToTheirRecovery` has replaced that test.

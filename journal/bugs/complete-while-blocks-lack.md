@@ -17,5 +17,5 @@ under a running replica shows at once. The new file `store/damaged` keeps the da
 
 **Cost.** After a start, `complete` waits for a read of 768 KiB for each retained segment, at 40 segments a second. A status reads at most four.
 
-**Tests.** `TestStoreWithoutOldSegmentIsNotComplete`, `TestRemovalUnderRunningStoreEndsCompleteness`, `TestTruncationUnderRunningStoreEndsCompleteness`, `TestRestartKeepsKnownDamage`,
+**Tests.** `TestStoreWithoutOldSegmentIsNotComplete`, `TestRemovalUnderRunningStoreEndsCompleteness`, `TestTruncationUnderRunningStoreEndsCompleteness`, `TestRestartKeepsKnownCorruption`,
 `TestRestartResumesRepairOfIndex`, `TestSegmentsThatPeersArchivedNeedNoInventory`.

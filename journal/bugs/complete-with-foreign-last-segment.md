@@ -12,4 +12,4 @@ Status: fixed. Rank 2.
 
 **Cost.** One read of a block for each status.
 
-**Test.** `TestForeignLastSegmentEndsCompleteness` in `internal/replica/storage`.
+**Test.** `TestMismatchedLastSegmentEndsCompleteness` in `internal/replica/storage`.

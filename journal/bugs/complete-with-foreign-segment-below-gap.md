@@ -12,4 +12,4 @@ Status: fixed. Rank 2.
 
 **Cost.** Two more reads for each segment.
 
-**Test.** `TestForeignSegmentBelowGapIsNotVerified` in `internal/replica/storage`.
+**Test.** `TestMismatchedSegmentBelowGapIsNotVerified` in `internal/replica/storage`.

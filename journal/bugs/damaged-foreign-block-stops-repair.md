@@ -12,4 +12,4 @@ Status: fixed. Rank 2.
 
 **Cost.** None measured.
 
-**Test.** `TestDamagedForeignBlockIsReplaced` in `internal/replica/storage` failed before the fix.
+**Test.** `TestCorruptMismatchedBlockIsReplaced` in `internal/replica/storage` failed before the fix.

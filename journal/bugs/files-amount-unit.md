@@ -15,4 +15,4 @@ all titles would refuse ordinary exports. A unit word anywhere in a cell would r
 
 **Cost.** A title that has a unit word by chance must be deleted.
 
-**Test.** `TestColumnThatIsNotUnderstoodIsRefused`, `TestSummaryPrintsTitleRows`.
+**Test.** `TestColumnThatIsNotUnderstoodIsRefused`, `TestAcceptedTitleIsNotCompared`.

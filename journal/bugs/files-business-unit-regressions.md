@@ -12,4 +12,4 @@ Status: fixed. Rank 2.
 
 **Cost.** A file with padded thousands must lose its zeros. A title is free text, so a second currency that it mentions in another way can still pass.
 
-**Test.** `TestUnderstoodColumnIsAccepted`, `TestCurrencyOfATitleMustBeThatOfEachRow` and `TestTrailingCommaOfTheHeaderDoesNotHideASplitAmount` in `internal/payoutfile` failed without the fix. `TestZeroPaddedAmountWithThreeDigitsAfterItsSeparatorIsAmbiguous` requires the refusal.
+**Test.** `TestUnderstoodColumnIsAccepted`, `TestCurrenciesOfTheTitlesMustBeThoseOfTheRows` and `TestTrailingCommaOfTheHeaderDoesNotHideASplitAmount` in `internal/payoutfile` failed without the fix. `TestZeroPaddedAmountWithThreeDigitsAfterItsSeparatorIsAmbiguous` requires the refusal.

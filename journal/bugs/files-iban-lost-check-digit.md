@@ -13,3 +13,5 @@ Status: fixed. Rank 2.
 **Cost.** A national account of that form needs `--accept-value`.
 
 **Test.** `TestIBANThatLostACheckDigitIsRefused` in `internal/payoutfile` failed without the fix.
+
+**Later.** That test is gone, and `TestDamagedAccountIsRefusedWithItsCause` in `internal/account` has such IBANs.

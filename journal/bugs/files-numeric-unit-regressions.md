@@ -12,4 +12,4 @@ Status: fixed. Rank 2.
 
 **Cost.** `Amounts in S$` passes above rows in a currency without a symbol, such as CHF.
 
-**Test.** Seven tests in `internal/payoutfile` failed without the fix, among them `TestUnderstoodColumnIsAccepted`, `TestCurrencyOfATitleMustBeThatOfEachRow` and `TestTrailingCommaOfTheHeaderDoesNotHideASplitAmount`.
+**Test.** Seven tests in `internal/payoutfile` failed without the fix, among them `TestUnderstoodColumnIsAccepted`, `TestCurrenciesOfTheTitlesMustBeThoseOfTheRows` and `TestTrailingCommaOfTheHeaderDoesNotHideASplitAmount`.

@@ -19,4 +19,4 @@ added column `Remarks`, and one had IDs such as `1001.0`; these are now refused.
 **Cost.** Jobs whose files have other columns need `--ignore-column` once.
 
 **Test.** `TestColumnThatIsNotUnderstoodIsRefused`, `TestUnderstoodColumnIsAccepted`, `TestOneErrorNamesAllColumnsAndSuggestsIgnoringOnlyUnknownOnes`,
-`TestIgnoredUnknownColumnKeepsTheChecksOfItsValues`.
+`TestValuesAreCheckedUnlessTheirColumnIsIgnored`.

@@ -12,4 +12,4 @@ Status: fixed. Rank 2.
 
 **Cost.** None.
 
-**Test.** `TestCurrencyOfATitleMustBeThatOfEachRow`, `TestTrailingCommaOfTheHeaderDoesNotHideASplitName` and `TestTrailingCommaOfTheHeaderDoesNotHideASplitAmount` in `internal/payoutfile` failed without the fix.
+**Test.** `TestCurrenciesOfTheTitlesMustBeThoseOfTheRows`, `TestTrailingCommaOfTheHeaderDoesNotHideASplitName` and `TestTrailingCommaOfTheHeaderDoesNotHideASplitAmount` in `internal/payoutfile` failed without the fix.

@@ -12,4 +12,6 @@ Status: fixed. Rank 2.
 
 **Cost.** A title such as `Payouts (US$)` above rows in several currencies must be deleted.
 
-**Test.** `TestLettersBesideASymbolSelectItsCurrency` and `TestCurrencyOfATitleMustBeThatOfEachRow` in `internal/payoutfile` failed without the fix.
+**Test.** `TestLettersBesideASymbolSelectItsCurrency` and `TestCurrenciesOfTheTitlesMustBeThoseOfTheRows` in `internal/payoutfile` failed without the fix.
+
+**Later.** The cases of the first test are now part of the second.

@@ -14,4 +14,4 @@ A tester found that the first version refused correct files under `(R$)`, `Egypt
 
 **Cost.** A title that names only some of a file's currencies must be deleted. `dollars` and `$` match every dollar.
 
-**Test.** `TestCurrencyOfATitleMustBeThatOfEachRow` in `internal/payoutfile` failed before the fix.
+**Test.** `TestCurrenciesOfTheTitlesMustBeThoseOfTheRows` in `internal/payoutfile` failed before the fix.

@@ -12,4 +12,4 @@ Status: fixed. Rank 2.
 
 **Cost.** None.
 
-**Test.** `TestCurrencyOfATitleMustBeThatOfEachRow` in `internal/payoutfile` failed without the fix.
+**Test.** `TestCurrenciesOfTheTitlesMustBeThoseOfTheRows` in `internal/payoutfile` failed without the fix.

@@ -14,4 +14,4 @@ A further tester found that this passed `Unit:` with its value in the next cell,
 
 **Cost.** None.
 
-**Test.** `TestColumnThatIsNotUnderstoodIsRefused` and `TestCurrencyOfATitleMustBeThatOfEachRow` in `internal/payoutfile` failed without the fix.
+**Test.** `TestColumnThatIsNotUnderstoodIsRefused` and `TestCurrenciesOfTheTitlesMustBeThoseOfTheRows` in `internal/payoutfile` failed without the fix.

@@ -15,6 +15,6 @@ commitment, and `store check` reported the broken link.
 
 **Cost.** One hash for each scrubbed block. At the lower end of the foreign blocks, the replica asks its peers for a block that does not exist until the repair from above arrives, and logs their answers as invalid meanwhile.
 
-**Tests.** `TestForeignBlocksAreReplaced`, `TestArchiveStopsAtForeignSegment`. Two older tests of archiving now link their blocks.
+**Tests.** `TestMismatchedBlocksAreReplaced`, `TestArchiveStopsAtForeignSegment`. Two older tests of archiving now link their blocks.
 
-**Later.** `store archive` and its tests were removed when [the replica took over archiving](../archive.md). `TestDamagedOrForeignLocalDataIsNotArchived` covers this case there.
+**Later.** `store archive` and its tests were removed when [the replica took over archiving](../archive.md). `TestCorruptOrMismatchedLocalDataIsNotArchived` covers this case there.

@@ -16,4 +16,4 @@ A segment of another history that five of this cluster's own keys have certified
 
 **Cost.** The first header of each response is parsed twice. A mismatch reads the blocks up to the next certificate, and verifies it. A liar is not logged if damage lies between the child and that certificate.
 
-**Test.** `TestForeignChildAboveDamageCausesNoBlameOfPeers` and three cases of `TestOnlyProvenChildCausesBlameOfPeer`, in `internal/replica/storage`, failed without the fix. Its other four cases require that a liar is still blamed.
+**Test.** `TestMismatchedChildAboveCorruptionCausesNoBlameOfPeers` and three cases of `TestOnlyProvenChildCausesBlameOfPeer`, in `internal/replica/storage`, failed without the fix. Its other four cases require that a liar is still blamed.

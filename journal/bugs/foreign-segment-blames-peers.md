@@ -12,4 +12,4 @@ Status: fixed. Rank 2.
 
 **Cost.** One more read for each response.
 
-**Test.** `TestForeignChildCausesNoBlameOfPeers` failed without the fix.
+**Test.** `TestMismatchedChildCausesNoBlameOfPeers` failed without the fix.

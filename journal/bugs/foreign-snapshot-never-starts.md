@@ -15,4 +15,4 @@ A running replica compares each file with the digest that it has listed.
 
 **Cost.** A SHA-256 of each retained snapshot every 10 s.
 
-**Tests.** `TestForeignSnapshotIsDiscarded`, `TestSnapshotReplacedUnderRunningStoreIsRepaired`.
+**Tests.** `TestMismatchedSnapshotIsDiscarded`, `TestSnapshotReplacedUnderRunningStoreIsRepaired`.

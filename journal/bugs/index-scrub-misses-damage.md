@@ -14,6 +14,6 @@ Status: fixed. Rank 2.
 
 **Cost.** None.
 
-**Tests.** `TestFilesChangedUnderOpenIndexAreRepaired`, `TestOneScrubFindsEveryDamagedRun`.
+**Tests.** `TestFilesChangedUnderOpenIndexAreRepaired`, `TestOneScrubFindsEveryCorruptRun`.
 
 **Also closed, by reading and without a test.** A run that was reported during the last moments of a repair was dropped with that repair, until the next pass. The store now checks for such a run afterwards.

@@ -13,3 +13,5 @@ Status: fixed. Rank 1.
 **Cost.** `keys.json` has one more number for each unknown or uncompared payout. The list may have 10% more elements, so that it is sorted only once in 10,000 additions.
 
 **Test.** `TestFullListOfUncomparedPayoutsKeepsTheNewest` fails with the earlier rule. `TestRecheckEndsAtItsLimitUnlessARowLacksItsReceipt` has a new case for a list of older entries.
+
+**Later.** Those tests went with the limit of the list. `TestRowIsComparedAfterAnyNumberOfLaterPayouts` requires that no payout is dropped.

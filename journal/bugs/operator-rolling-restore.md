@@ -25,5 +25,7 @@ needs no wire change, but leaves the alert and an offline `archive` without the 
 
 **Cost.** Two fields on the store lane, and version 2 of `progress`. Planned work after a lost disk waits for the whole fetch.
 
-**Tests.** `TestStoreIsCompleteOnlyWithAllBlocksThatAreNotArchived`, `TestArchiveWaitsForBlocksThatPeersHaveNotArchived`, `TestTwoPeersCannotRaiseArchivedHeight`, `TestSnapshotIsTakenIfPeersLackTheBlocks`,
+**Tests.** `TestStoreIsCompleteOnlyWithAllBlocks`, `TestArchiveWaitsForBlocksThatPeersHaveNotArchived`, `TestTwoPeersCannotRaiseArchivedHeight`, `TestSnapshotIsTakenIfPeersLackTheBlocks`,
 `TestPlannedWorkWaitsForOldMessages`, and on real processes `TestLongHistory`.
+
+**Later.** `TestDeletionPassesOnlyBlocksThatPeersHaveArchived` has replaced the second test, which went with `store archive`.

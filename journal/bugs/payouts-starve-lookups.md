@@ -26,3 +26,5 @@ A tester measured the first two rows.
 **Test.** `TestWritesThatFillHalfOfTheWindowDoNotStarveReads` in `internal/sdk` failed without the fix, with no read answered.
 
 A later tester made 500 lookups a second beside 12,000 payouts at 90 ms. The p99 of the lookups exceeded 2 s in 3 of 7 runs, at worst 3.7 s, and in none of 7 before the fix. No payout was refused. The cause was not traced.
+
+**Later.** The parties now grant [credits](../credits.md), and `TestWritesThatFillTheGrantDoNotStarveReads` has replaced that test.

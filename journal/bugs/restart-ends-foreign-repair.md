@@ -12,4 +12,4 @@ Status: fixed. Rank 2.
 
 **Cost.** One fsync for each foreign range, and two reads for each repaired one.
 
-**Test.** `TestRestartResumesReplacementOfForeignBlocks` in `internal/replica/storage` failed before the fix.
+**Test.** `TestRestartResumesReplacementOfMismatchedBlocks` in `internal/replica/storage` failed before the fix.

@@ -17,4 +17,6 @@ comes back only by a copy of its segment, as the manual says: replicas do not re
 
 **Cost.** 3% more disk for the index, and 8 KiB for each run. Two tests that damaged one page to make a lookup fail now damage its parity too.
 
-**Tests.** `TestSearchReconstructsDamagedPages`, `TestLostArchivedFileCausesNoFetch`.
+**Tests.** `TestSearchReconstructsCorruptPages`, `TestLostArchivedFileCausesNoFetch`.
+
+**Later.** The second test went with `store archive`. `TestOwnArchivedHeightSurvivesLossOfEitherFile` covers the lost `archived` file.

@@ -19,4 +19,4 @@ all runs at the upgrade would take hours on a long log. Treating a filter's chec
 **Cost.** Two format versions, so the previous release cannot open the index again; deleting `store/ids` lets it. A start reads 256 entries for each range of version 2.
 A run of version 2 that is overwritten in place, by a foreign one while the replica runs, is found only at the next start.
 
-**Tests.** `TestOpenDiscardsRunOfAnotherIndex`, `TestFilesChangedUnderOpenIndexAreRepaired`, and on a store that 97c0637 wrote, `TestForeignFileInReleasedIndexHidesNoRequestID` and `TestReleasedStoreOpensWhole`.
+**Tests.** `TestOpenDiscardsRunOfAnotherIndex`, `TestFilesChangedUnderOpenIndexAreRepaired`, and on a store that 97c0637 wrote, `TestMismatchedFileInReleasedIndexHidesNoRequestID` and `TestReleasedStoreOpensWhole`.

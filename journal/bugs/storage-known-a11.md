@@ -25,5 +25,5 @@ A sector that reads as zeros, and holds the last records and their marker, is by
 
 **Cost.** At most ten more fsyncs a second, when the cluster is nearly idle.
 
-**Test.** `TestFlippedBitInUnmarkedRecordsIsNoTornTail` flips every bit of the last records and cuts the file at every byte. It is in `internal/platform/durable` with `TestDamagedTailStaysUncertainUntilReplace`.
+**Test.** `TestFlippedBitInUnmarkedRecordsIsNoTornTail` flips every bit of the last records and cuts the file at every byte. It is in `internal/platform/durable` with `TestCorruptTailStaysUncertainUntilReplace`.
 `TestIdleVoteLogProvesThatItsLastRecordWasSynced` is in `internal/replica/ordering`.

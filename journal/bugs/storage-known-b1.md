@@ -2,7 +2,7 @@
 
 Status: fixed. Rank 1.
 
-**Found by** CI, where `TestIndexIsCompleteAfterDamageCrashesAndSnapshots` failed now and then: seeds 7 and 14 failed 7 of 200 runs on a busy machine. A model that tested
+**Found by** CI, where `TestIndexIsCompleteAfterCorruptionCrashesAndSnapshots` failed now and then: seeds 7 and 14 failed 7 of 200 runs on a busy machine. A model that tested
 the store then showed it on real processes, with one flipped bit in a filter file and delayed renames.
 
 **Symptom.** The replica logged `repaired damaged data` and stayed `ready`. At the next payout it exited with 3, because a filter file was missing.

@@ -15,4 +15,4 @@ Status: fixed. Rank 1.
 
 **Cost.** None.
 
-**Test.** `TestLostProgressHidesNoDamage`.
+**Test.** `TestLostProgressHidesNoCorruption`.

@@ -15,7 +15,7 @@ under a name with its digest, and read back, before it is deleted; a damaged slo
 
 **Cost.** The archive holds an incomplete segment twice.
 
-**Tests.** `TestArchiveReadsSegmentWithDamagedHeader`, `TestArchiveKeepsFileOfDamagedSegment`, `TestDamagedSegmentHeaderIsRepairedWithoutPeers`. `TestScrubFindsDamageInRunningStore` now damages a slot as well as the
+**Tests.** `TestArchiveReadsSegmentWithDamagedHeader`, `TestArchiveKeepsFileOfDamagedSegment`, `TestCorruptSegmentHeaderIsRepairedWithoutPeers`. `TestScrubFindsCorruptionInRunningStore` now damages a slot as well as the
 header, which alone no longer waits for peers.
 
 **Later.** `store archive` and its tests were removed when [the replica took over archiving](../archive.md). It never passes over a damaged block.

@@ -8,8 +8,8 @@ Status: fixed. Rank 2.
 
 **Cause.** Only a running replica saved its list of damaged ranges.
 
-**Fix.** An offline store adds its findings to that list when it closes. The first version omitted the request ID index, which another tester found (`TestOfflineCheckSavesDamageOfTheIndex`).
+**Fix.** An offline store adds its findings to that list when it closes. The first version omitted the request ID index, which another tester found (`TestOfflineCheckSavesCorruptionOfTheIndex`).
 
 **Cost.** The command then writes a file, which the replica can read only if the command ran as its user, as the manual requires.
 
-**Test.** `TestDamageThatAnOfflineReadFindsIsRepaired` in `internal/replica/storage` failed before the fix.
+**Test.** `TestCorruptionThatAnOfflineReadFindsIsRepaired` in `internal/replica/storage` failed before the fix.

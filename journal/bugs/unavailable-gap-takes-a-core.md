@@ -21,4 +21,4 @@ The variable is gone. This reverses a choice of [an earlier fix](power-loss-duri
 
 **Cost.** `store/damaged` has 9 bytes, and the log two lines, for each 1,024 blocks of a gap. Segments that are copied back count only at the next retry of the highest range, whose backoff reaches 30 s.
 
-**Test.** `TestOnlyHighestRangeOfUnavailableGapIsRetried` and `TestBackfillLeavesDamagedBlocksToTheRepair` in `internal/replica/storage` failed before the fix. `TestUnavailableBlockAboveGapDoesNotStopItsRepair` covers the new wait.
+**Test.** `TestOnlyHighestRangeOfUnavailableGapIsRetried` and `TestBackfillLeavesCorruptBlocksToTheRepair` in `internal/replica/storage` failed before the fix. `TestUnavailableBlockAboveGapDoesNotStopItsRepair` covers the new wait.

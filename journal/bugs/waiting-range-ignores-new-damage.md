@@ -12,4 +12,4 @@ Status: fixed. Rank 2.
 
 **Cost.** One attempt an hour for each waiting range. In one run, about 300 failed reads in such a gap took 4.9 s of CPU time instead of 0.7 s. A read during a running attempt [caused no further one](resumed-repair-overwritten.md).
 
-**Test.** `TestLaterDamageBelowUnavailableGapIsRepaired` failed without the fix. `TestRangeBelowUnavailableGapIsRetriedHourly` runs two hours under a virtual clock, and failed with a timeout of a minute and with one of 1,000 hours.
+**Test.** `TestLaterCorruptionBelowUnavailableGapIsRepaired` failed without the fix. `TestRangeBelowUnavailableGapIsRetriedHourly` runs two hours under a virtual clock, and failed with a timeout of a minute and with one of 1,000 hours.
