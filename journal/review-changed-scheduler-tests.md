@@ -40,3 +40,17 @@ A model that had written none of this compared the tests with those of de5420b3,
 | A `guardShare` of 1 passes all tests. | `TestGuardSessionsTakeAtMostFivePercentOfTheFirstOnes` fails with it. |
 | A `minLateWait` of 100 ms passes all tests. | That [rule was removed](deadline-refusal.md). |
 | A three times longer overload passes all tests. | `TestRefusalsBeginAndEndSoonAfterAnOverloadDoes` fails if an overload begins or ends three times as late. |
+
+## Third review
+
+A model ran the scenarios of de5420b3 against both versions. The largest debt of hedges takes the place of its backlog signal, which no longer exists.
+
+| Test of de5420b3 | Now |
+|---|---|
+| A backlog stops the hedges of a late party. | `TestLargestDebtStopsTheHedgesOfPartiesThatAreOnlyLate` has the same load and assertions. Without a debt, that party causes 65 hedges for the first 260 sessions, and 6 for a later 4,000. |
+| A backlog delays the replacement of a silent party only until it is late, 94 ms. | `TestLargestDebtDelaysNoTaskBesidePartiesThatAreKnownToBeSilent` has the same load and limit. Its name differs, because neither version replaces a session there: the parties are reported before they get a job that they leave unanswered. |
+| 120 or 400 clients of an idle party send at most 1,100 envelopes a second. | **It does not hold.** They send 1,200, one for each call, until the intake of an envelope takes 4 ms with 120 clients, or 8 ms with 400. `TestManyClientsKeepTheirGapAtIdleProcessors` bounds a tenfold load by the documented gap, and fails with half of that gap. |
+| 30 clients of a slow cluster. | The test and its helper are identical. Its limit had risen [before that release](review-changed-tests.md). |
+
+One behaviour is slower than at de5420b3, although no test of that version showed it. If two parties fall silent 10 or 40 ms before they are reported, the slowest task took 68 or 81 ms beside a backlog. In the largest debt it now takes 217 or 247 ms.
+It stays so, because free hedges for silent parties [lost on separate machines](stalling-signer.md#hedges). Neither that figure nor the number of envelopes is a promise, so neither has an expected failure.

@@ -133,9 +133,11 @@ type admission struct {
 	readRate float64
 	// answeredAt is the time of the latest answer, and decidedAt that of the latest call of decideCalls.
 	answeredAt, decidedAt time.Time
-	// busySince is when a call last found none waiting or in flight, and stalledAt the latest time of a stall.
+	// busySince is when a call last found none waiting or in flight, and stalledAt the latest time of a stall with a backlog of writes.
 	busySince, stalledAt time.Time
-	queues               [classCount]waitQueue
+	// stallCost is that of the calls, other than reads, that have arrived in the current stall.
+	stallCost float64
+	queues    [classCount]waitQueue
 	// decided holds the calls whose verdicts decideCalls has not yet returned.
 	decided []*call
 }
@@ -247,6 +249,8 @@ func (a *admission) enqueueCall(now time.Time, arrived *call) {
 	}
 	if class == classRead {
 		a.readRate += arrived.load.getCost() / readDecayTime.Seconds()
+	} else if a.isInStall(now) {
+		a.stallCost += arrived.load.getCost()
 	}
 	if class != classLargeWrite && queue.waiters.Len() == 0 && a.hasRoom(now, class) {
 		a.admitCall(arrived)
@@ -314,11 +318,19 @@ func (a *admission) endOverloadsInStall(now time.Time) {
 	}
 }
 
+func (a *admission) isInStall(now time.Time) bool {
+	return min(now.Sub(a.answeredAt), now.Sub(a.busySince)) >= maxAnswerGap && !a.isIdle()
+}
+
 // detectReadOverload begins an overload of a flood of reads that writes confine to their reserve. That is so
 // small a part of the grant that their queue would reach maxWait before it has grown by a grant.
 // The backlog of a stall confines them only until it has drained, so that counts only beside an overload of writes.
+// Writers that wait for their answers add nothing in a stall, and so leave no backlog.
 func (a *admission) detectReadOverload(now time.Time) {
-	if min(now.Sub(a.answeredAt), now.Sub(a.busySince)) >= maxAnswerGap && !a.isIdle() {
+	if !a.isInStall(now) {
+		a.stallCost = 0
+	} else if writeHeadroomFactor*a.stallCost > grantFractions[classRead].total*a.grant.Limit {
+		// The backlog would confine the reads by itself.
 		a.stalledAt = now
 	}
 	queue := &a.queues[classRead]

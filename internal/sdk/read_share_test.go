@@ -1,10 +1,12 @@
 package sdk
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/suite"
 )
 
 func TestOverloadOfWritesNeitherRefusesNorDelaysModerateReads(t *testing.T) {
@@ -127,4 +129,45 @@ func TestOverloadOfLookupsOfReplacementsRefusesNoWrite(t *testing.T) {
 		t.Errorf("the lookups got %d refusals and a p99 of %v, expected some and under 2s", lookups.refusalCount, lookups.p99)
 	}
 	requireNoRefusal(t, m, 2*time.Second)
+}
+
+// A gap between answers leaves no backlog of writers that wait for their answers.
+func TestExcessReadsAfterAGapOfClosedLoopWritersAreRefusedInTime(t *testing.T) {
+	const capacity, waitingCount = 12_000, 2000
+	m := newQueueModel(1)
+	client := m.clients[0]
+	for step := range 2000 {
+		for client.admission.queues[classWrite].load.requestCount < waitingCount {
+			m.addCall(client, protocol.KindRequests, callLoad)
+		}
+		if step == 1000 {
+			client.rates[classRead] = 900
+			m.runLoad(600*time.Millisecond, 0)
+		}
+		m.runLoad(10*time.Millisecond, capacity)
+		if waitDuration := client.admission.queues[classRead].getLongestWait(m.now); waitDuration > 2100*time.Millisecond {
+			t.Fatalf("a read has waited for %v, expected at most 2.1s", waitDuration)
+		}
+	}
+}
+
+// The writes and reads together take 89% of the capacity.
+func TestStallNearCapacityCausesNoRefusalOfManyReads(t *testing.T) {
+	const capacity = 14_000
+	m := newQueueModel(1)
+	m.readDelay, m.readCost, m.clients[0].rates[classRead] = 2*m.roundTrip, 2, 1200
+	m.runWrites(3*time.Second, 10_000, capacity)
+	if count := m.getResults(classRead).refusalCount; count != 0 {
+		t.Fatalf("%d reads are refused before the stall, expected none", count)
+	}
+	m.runLoad(2*time.Second, 0)
+	m.runLoad(30*time.Second, capacity)
+	refusalCount := m.getResults(classRead).refusalCount
+	requireNoRefusal(t, m, 3*time.Second)
+	suite.ExpectFailure(t, suite.KnownBug{Name: "stall-near-capacity-refuses-lookups"}, func() error {
+		if refusalCount != 0 {
+			return fmt.Errorf("%d calls of reads are refused after the stall, expected none", refusalCount)
+		}
+		return nil
+	})
 }

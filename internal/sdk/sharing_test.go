@@ -372,6 +372,17 @@ func TestManyClientsSendFewEnvelopesToBusyProcessors(t *testing.T) {
 	}
 }
 
+// The calls arrive 12,000 times a second, and the documented gap of 400 clients is 50 ms.
+func TestManyClientsKeepTheirGapAtIdleProcessors(t *testing.T) {
+	m := newQueueModel(400)
+	m.baseLatency = 60 * time.Millisecond // A slower commit would lengthen the gap.
+	m.runWrites(2*time.Second, 120_000, 400_000)
+	if rate := m.envelopeCount / 2; rate > 8000 {
+		t.Errorf("400 clients sent %d envelopes a second, expected at most 8,000", rate)
+	}
+	requireNoRefusal(t, m, time.Second)
+}
+
 func TestManyClientsHardlyWaitForIdleProcessors(t *testing.T) {
 	for _, clientCount := range []int{120, 400} {
 		m := newQueueModel(clientCount)

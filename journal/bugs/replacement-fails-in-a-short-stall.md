@@ -14,7 +14,8 @@ Other lookups wait until 2 s before the call's deadline. None starts after half 
 **What lost.** A limit in proportion to the duration of the call's first round misses a stall that begins just after that round, as 7 of the 202 failures did. The time since the client's last answer also grows at an idle gateway whose archive hangs. Neither was built.
 The first version reported an old lookup at once. But in a stall the parties also name an entry that they have, if it is more than a day old.
 
-**Results.** The same run had no failure. Its worst p99 of 3 s was 2.62 s, against 2.77 s.
+**Results.** The same run had no failure. Its worst p99 of 3 s was 2.62 s, against 2.77 s. A second run had none either, nor had one with stalls of 5 s.
+With all seven archives unreadable, a new payout beside the replacement of an archived one still had its receipt after 1.5 s.
 
 **Cost.** The receipts of a call now wait for its lookups for as long as a stall lasts, up to 7 s. If the first payout is more than a day old, and the log stalls while five parties answer pings, the limit of 1.5 s still applies.
 

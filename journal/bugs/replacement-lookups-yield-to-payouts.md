@@ -16,8 +16,8 @@ Status: fixed. Rank 2.
 
 | Gateway | `unavailable` | p50 of 3 s, in s | Worst p99 of 3 s, in s |
 |---|---|---|---|
-| before | 8,742 and 8,063 | 0.77 to 0.96 | 2.21 and 1.86 |
-| after | 0 and 0 | 0.86 to 1.48 | 1.85 and 1.21 |
+| before | 8,742, 8,063 and 12,234 | 0.43 to 0.96 | 2.21, 1.86 and 1.84 |
+| after | 0, 0 and 0 | 0.81 to 1.48 | 1.85, 1.21 and 1.07 |
 
 **Cost.** The lookups now take capacity from the payouts. Twice that load exceeds the five cores. Before, 41,086 of its 170,000 payouts failed, and the worst p99 was 1.7 s. After, the gateway refused 7,100, and the worst p99 was 3.0 s. Each figure is one run.
 

@@ -317,6 +317,26 @@ func TestLargestDebtDelaysAHedgeOnlyUntilMaxDebtAge(t *testing.T) {
 	m.requireCompletion(284 * time.Millisecond)
 }
 
+func TestLargestDebtStopsTheHedgesOfPartiesThatAreOnlyLate(t *testing.T) {
+	m := newModel(t)
+	m.runLoad(300 * time.Millisecond)
+	m.behaviors[1].delay = 4 * oneWayDelay
+	m.runLoadInDebt(time.Second)
+	m.requireCompletion(5 * oneWayDelay)
+	if len(m.sessionCounts) != 1 {
+		t.Errorf("got sessions %v, expected only first ones", m.sessionCounts)
+	}
+}
+
+func TestLargestDebtDelaysNoTaskBesidePartiesThatAreKnownToBeSilent(t *testing.T) {
+	m := newModel(t)
+	m.runLoad(300 * time.Millisecond)
+	m.behaviors[1].delay, m.behaviors[2].delay = never, never
+	m.SetAvailable(protocol.AllParties.Without(1).Without(2))
+	m.runLoadInDebt(time.Second)
+	m.requireCompletion(94 * time.Millisecond)
+}
+
 func TestLargestDebtDelaysNoReplacementOfAbsentPartiesInAStall(t *testing.T) {
 	m := newModel(t)
 	m.behaviors[1].delay, m.behaviors[2].delay = never, never
