@@ -61,3 +61,15 @@ The gain in a real run is smaller than the spread of the runs. There, checking a
 | today's, with Node's `transcode` in place of `TextDecoder` | 85, 76, 86 |
 
 So the comparison is the whole difference. Its time is spread over the hash, two patterns, three parses and the base64, none with more than a quarter. `transcode` saved 5 µs a receipt in a loop, but nothing measurable in the client.
+
+**A third attempt** measured more payouts, and did gain with `transcode`. Each checkpoint has em dashes, so `TextDecoder` leaves its path for ASCII, and had the most samples of the profile.
+These are µs of CPU time a payout in four alternating runs, for a process's second to fourth 10,000 payouts, on three CPUs that also ran the cluster.
+
+| Client, without a verifier | CPU time |
+|---|---|
+| `de5420b3` | 46, 55, 51, 57 |
+| before | 76, 76, 80, 79 |
+| **with `transcode`** | 62, 72, 73, 72 |
+
+So the excess fell from about a half to a third. The rest is the comparison: three calls of `JSON.parse`, a hash and their garbage. We found no way to remove one and keep the check.
+In a loop, decoding and parsing a receipt took 24 µs with `TextDecoder`, 16 with `transcode`, 18 as Latin-1 with the dashes replaced by escapes, and 13 if the gateway wrote those escapes. We did not change the gateway's bytes for that.

@@ -88,7 +88,7 @@ func TestClientsWithFaultyGateways(t *testing.T) {
 			"refusals beside stalled gateway": checkRefusalsBesideStalledGateway, "recovered gateway": checkRecoveredGateway,
 			"failed lookup": checkFailedLookup, "invalid body": checkInvalidBody, "second stalled gateway": checkSecondStalledGateway,
 			"cut-off gateway": checkCutOffGateway, "pending root": checkPendingRoot, "normalizing proxy": checkNormalizingProxy,
-			"unavailable results": checkUnavailableResults,
+			"unavailable results": checkUnavailableResults, "response encodings": checkResponseEncodings,
 		} {
 			group.Go(func() { t.Run(name, func(t *testing.T) { check(t, client) }) })
 		}
@@ -290,6 +290,15 @@ func checkFailedLookup(t *testing.T, client driver) {
 	input := newMessageScript(2, "m", first.url, second.url)
 	input.Calls[0].Method, input.Calls[1].AwaitsEarlierCalls = "get_receipt", true
 	checkOutcomes(t, client.runScript(t, input), "not_found", "limit_exceeded")
+}
+
+// checkResponseEncodings has a byte-order mark before text that is not ASCII, and a proxy's page that is not UTF-8.
+func checkResponseEncodings(t *testing.T, client driver) {
+	marked := startScriptedGateway(t, "\ufeff"+formatRefusal("é—𝄞"))
+	checkOutcomes(t, client.runScript(t, newMessageScript(1, "m", marked.url)), "é—𝄞: scripted")
+	checkOutcomes(t, client.runScript(t, newMessageScript(1, "m", startBatchServer(t, func(response http.ResponseWriter, _ []payoutFields) {
+		http.Error(response, "zu gro\xdf", http.StatusRequestEntityTooLarge)
+	}))), "too_large: zu gro")
 }
 
 func checkSlowResponse(t *testing.T, client driver) {

@@ -40,6 +40,21 @@ function parseGatewayURL(text: string): string {
   return url.href.replace(/\/$/, "");
 }
 
+/** The part of node:buffer that this module uses. A Node without ICU has no transcode. */
+interface BufferModule {
+  isUtf8(bytes: Uint8Array): boolean;
+  transcode?(bytes: Uint8Array, from: "utf8", to: "utf16le"): { toString(encoding: "utf16le"): string };
+}
+
+const bufferModule = (globalThis as { process?: { getBuiltinModule?(name: "node:buffer"): BufferModule } }).process?.getBuiltinModule?.("node:buffer");
+
+/** Is TextDecoder.decode, which takes several times as long for text that is not ASCII. Each receipt's checkpoint has such a character. */
+function decodeBody(body: Uint8Array): string {
+  if (!bufferModule?.transcode || !bufferModule.isUtf8(body)) return new TextDecoder().decode(body);
+  const text = bufferModule.transcode(body, "utf8", "utf16le").toString("utf16le");
+  return text.startsWith("\ufeff") ? text.slice(1) : text;
+}
+
 /** Calls restartTimeout after every progressSize bytes. */
 async function readBody(response: Response, restartTimeout: () => void): Promise<string> {
   const reader = response.body?.getReader(), chunks: Uint8Array[] = [];
@@ -59,7 +74,7 @@ async function readBody(response: Response, restartTimeout: () => void): Promise
   // Decoding a stream is slower, and its pieces must be copied again.
   const body = new Uint8Array(size);
   chunks.reduce((offset, chunk) => (body.set(chunk, offset), offset + chunk.length), 0);
-  return new TextDecoder().decode(body);
+  return decodeBody(body);
 }
 
 function parseFailure(response: Response, text: string): CustodyError {
