@@ -73,3 +73,24 @@ A tester showed that the first rule [signed disabled rows, totals and `booking-n
 
 Each rate is of 10 million IDs. A prefix of codes has no shorter description than a random token that happens to have regular parts, so a threshold only trades one error for the other.
 We chose the earlier rule, whose error loses no debt. It now also ignores a random part before a colon.
+
+## Rules that ignore letter case
+
+We then tried two rules that need no threshold, as prototypes. Each rate is of 2 million IDs in base64url. A model chose the 25 prefixes from the tests and from this page.
+
+| Rule | Refusals in a million, of 11, 16 and 21 characters | Prefixes found of 25 |
+|---|---|---|
+| letter case, as today | 628, 61 and 5 | 22 |
+| refuse every last separator, unless the caller declares its IDs random | 31,300, 31,200 and 31,200 without the declaration | 25 without the declaration, and none with it |
+| refuse a last separator if an earlier ID continues that text | 0, 0 and 0 | 25 after such an ID, and none before one |
+
+**A declaration** is exact, and per payout it exists as `accept_values`. But `de5420b3` documents every printable ID as valid, and its gateway and `custody sign` take them all.
+After an upgrade, a backend with Nano IDs would have 3% of its correct payouts refused until somebody changed its configuration. One objection refuses a whole file, and 38 of 40 files of 100 rows had such an ID. Today's rule refused none of them.
+With the declaration, that backend would get `payout-` signed, which is refused today. Declaring the IDs' length would avoid that, but not the refusals after the upgrade.
+So this rule would make one of the two bugs 6,000 times as frequent by default, and we did not take it.
+
+**An earlier ID**, such as `AirBnbPayOut-1042`, is evidence that does not depend on the spelling, and random IDs of one length never give it. But the parties' index is of hashes, and cannot be searched by prefix.
+A gateway would have to remember the prefixes itself. Two million Nano IDs gave a million, at 0.8 µs an ID, so it would have to forget some, and it would start with none.
+It would never see such an ID from code that always omits the number. As a replacement, this rule would therefore sign `payout-` in cases that are refused today. As an addition it closes neither bug, and makes a refusal depend on which gateway gets the call.
+
+The second debt itself gives no evidence: its call has the same bytes as a retry of the first, which must get its receipt. Both bugs stay open.

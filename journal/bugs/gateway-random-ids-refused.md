@@ -10,6 +10,6 @@ Status: open. Rank 2.
 
 **Attempts.** [Three rules](../random-request-ids.md) removed nearly all of those refusals. Each let a real mistake be signed, so they are reverted: a refusal leaves an ID unused, and a wrong signature loses a debt.
 After a prefix with a colon, such as `po:`, every such ID without a digit is refused, which is 1,052 in a million. We excused those too, and then only from 20 characters on.
-Testers got `acme:PayoutEUR-` and `acme:MonthlyVendorPayoutEUR-` signed, so that is reverted as well.
+Testers got `acme:PayoutEUR-` and `acme:MonthlyVendorPayoutEUR-` signed, so that is reverted as well. [Two rules that ignore letter case](../random-request-ids.md#rules-that-ignore-letter-case) were worse overall.
 
 **Test.** `TestRandomIDThatEndsInASeparatorHasNoObjection` is expected to fail. `TestPrefixAfterAColonIsNoID` has the testers' IDs.

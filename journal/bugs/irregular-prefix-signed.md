@@ -8,6 +8,7 @@ Status: open. Rank 2.
 
 **Cause.** Irregular letter case is what excuses a random ID that ends in a separator.
 
-**Attempts.** [A rule by description length](../random-request-ids.md) caught that ID, but signed other mistakes, and is reverted. Refusing every last separator would refuse one in 32 Nano IDs.
+**Attempts.** [A rule by description length](../random-request-ids.md) caught that ID, but signed other mistakes, and is reverted. [Two rules that ignore letter case](../random-request-ids.md#rules-that-ignore-letter-case) were worse overall:
+refusing every last separator refuses one in 32 Nano IDs, and comparing with earlier IDs misses every prefix that a gateway has not yet seen with a number.
 
 **Test.** `TestPrefixWithIrregularLetterCaseIsNoID` is expected to fail.
