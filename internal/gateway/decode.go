@@ -133,6 +133,20 @@ func decodeList(body io.Reader, listName string, isStrict bool, approvals *[]*cl
 	return expectEnd(decoder)
 }
 
+// readID reads an element of a list of IDs. A problem concerns only that element. It leaves the rules of an ID to the SDK.
+func readID(decoder *jsontext.Decoder, name string) (id string, problem *client.Error, err error) {
+	value, err := decoder.ReadValue()
+	switch {
+	case err != nil:
+		return "", nil, err
+	case value.Kind() != '"':
+		return "", client.Errorf(client.CodeInvalidRequest, "%s must be a string", name), nil
+	case len(value) > maxStringSize:
+		return "", client.Errorf(client.CodeInvalidRequest, "%s has %d bytes of JSON, which exceeds its limit", name, len(value)), nil
+	}
+	return string(unquoteString(value)), nil, nil
+}
+
 // readElements increments count after each element.
 func readElements(decoder *jsontext.Decoder, listName string, count *int, readElement func(*jsontext.Decoder) error) error {
 	if err := expectToken(decoder, '[', listName+" must be an array"); err != nil {

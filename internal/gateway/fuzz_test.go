@@ -41,3 +41,14 @@ func FuzzDecodeKeyIDs(f *testing.F) {
 		}
 	})
 }
+
+// FuzzDecodeRequestIDs checks that each element has one ID and one result.
+func FuzzDecodeRequestIDs(f *testing.F) {
+	f.Add(`{"request_ids":["a",7,"\u0062",[]]}`)
+	f.Fuzz(func(t *testing.T, body string) {
+		requestIDs, results, err := decodeRequestIDs(strings.NewReader(body))
+		if len(requestIDs) != len(results) || err == nil && len(results) == 0 {
+			t.Fatalf("got %d IDs, %d results and error %v", len(requestIDs), len(results), err)
+		}
+	})
+}

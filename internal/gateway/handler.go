@@ -80,6 +80,7 @@ var (
 	keysRoute       = route{"create_keys", http.MethodPost, tokens.RoutesKeys, (*Handler).serveKeys}
 	cancelRoute     = route{"cancel", http.MethodPost, tokens.RoutesCancel, (*Handler).serveCancel}
 	receiptRoute    = route{"get_receipt", http.MethodGet, tokens.RoutesReceipts, (*Handler).serveReceipt}
+	lookupsRoute    = route{"get_receipts", http.MethodPost, tokens.RoutesReceipts, (*Handler).serveReceipts}
 	allowancesRoute = route{"get_allowances", http.MethodGet, tokens.RoutesAllowances, (*Handler).serveAllowances}
 	policyRoute     = route{"get_policy", http.MethodGet, "", (*Handler).servePolicy}
 	clusterRoute    = route{"get_cluster", http.MethodGet, "", (*Handler).serveCluster}
@@ -103,6 +104,8 @@ func findRoute(path string) *route {
 		return &keysRoute
 	case path == "/v1/cancel":
 		return &cancelRoute
+	case path == "/v1/lookups":
+		return &lookupsRoute
 	case strings.HasPrefix(path, receiptsPrefix):
 		return &receiptRoute
 	case strings.HasPrefix(path, allowancesPrefix):

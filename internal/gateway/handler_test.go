@@ -205,6 +205,7 @@ func TestServerGivesExactlyTheDocumentedResponses(t *testing.T) {
 	}
 	s.postBody("/v1/sign-batch", wrapBatch(strings.Repeat("{},", client.MaxBatchSize)+"{}")).requireProblem(t, 413, client.CodeTooLarge, "15000")
 	s.requestEachKeysStatus()
+	s.requestEachLookupsStatus()
 	s.requestEachRouteOutsideItsGroup()
 	s.sendRequest(http.MethodGet, "/v1/cluster", bearer, nil)
 	s.sendRequest(http.MethodGet, "/v1/cluster", "", nil).requireProblem(t, 401, client.CodeUnauthenticated, "Bearer")
@@ -212,6 +213,7 @@ func TestServerGivesExactlyTheDocumentedResponses(t *testing.T) {
 	full.handler.memory.limit, full.seenResponses = 0, s.seenResponses
 	full.sendRequest(http.MethodGet, "/v1/policy", bearer, nil).requireProblem(t, 429, client.CodeOverloaded, "memory")
 	full.sendRequest(http.MethodGet, "/v1/cluster", bearer, nil).requireProblem(t, 429, client.CodeOverloaded, "memory")
+	full.postBody("/v1/lookups", "{}").requireProblem(t, 429, client.CodeOverloaded, "memory")
 	full.postBody("/v1/payouts/prepare", "{}").requireProblem(t, 429, client.CodeOverloaded, "memory")
 	for _, item := range s.document.Paths.Map() {
 		for _, operation := range item.Operations() {

@@ -10,20 +10,15 @@ import (
 )
 
 // decodeKeyIDs reads the body of POST /v1/keys. It returns one result for each element, and one
-// ID for each result without an error. It leaves the rules of an ID to the SDK.
+// ID for each result without an error.
 func decodeKeyIDs(body io.Reader) (keyIDs []string, results []client.KeyResult, err error) {
 	err = decodeList(body, "key_ids", true, nil, func(decoder *jsontext.Decoder) error {
-		value, err := decoder.ReadValue()
-		var problem *client.Error
-		switch {
-		case err != nil:
+		keyID, problem, err := readID(decoder, "key_id")
+		if err != nil {
 			return err
-		case value.Kind() != '"':
-			problem = client.Errorf(client.CodeInvalidRequest, "key_id must be a string")
-		case len(value) > maxStringSize:
-			problem = client.Errorf(client.CodeInvalidRequest, "key_id has %d bytes of JSON, which exceeds its limit", len(value))
-		default:
-			keyIDs = append(keyIDs, string(unquoteString(value)))
+		}
+		if problem == nil {
+			keyIDs = append(keyIDs, keyID)
 		}
 		results = append(results, client.KeyResult{Err: problem})
 		return nil

@@ -115,8 +115,13 @@ func (l *lookupCache) fetchReceipt(ctx context.Context, requestID string) (*rece
 	if isCounted {
 		l.archiveWaitCount.Add(-1)
 	}
+	return l.memory.reserveMessage(signed, err)
+}
+
+// reserveMessage takes the return values of a lookup, and charges r for a large message.
+func (r *reservation) reserveMessage(signed *receipt.Receipt, err error) (*receipt.Receipt, error) {
 	if err == nil && len(signed.Message) > includedMessageSize {
-		err = l.memory.reserveBytes(int64(len(signed.Message)))
+		err = r.reserveBytes(int64(len(signed.Message)))
 	}
 	if err != nil {
 		return nil, err

@@ -246,6 +246,43 @@ paths:
         "410": {$ref: "#/components/responses/Cancelled"}
         "429": {$ref: "#/components/responses/Overloaded"}
         "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/lookups:
+    post:
+      operationId: getReceipts
+      summary: Get the receipts of up to 15,000 request IDs
+      description: Each result is the receipt or the error that a lookup of that ID alone would give.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [request_ids]
+              properties:
+                request_ids:
+                  type: array
+                  minItems: 1
+                  maxItems: 15000
+                  items: {$ref: "#/components/schemas/RequestID"}
+      responses:
+        "200":
+          description: One result for each ID, in request order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results]
+                properties:
+                  results:
+                    type: array
+                    items: {$ref: "#/components/schemas/Result"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "408": {$ref: "#/components/responses/RequestTimeout"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/Overloaded"}
   /v1/policy:
     get:
       operationId: getPolicy

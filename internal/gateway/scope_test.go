@@ -42,6 +42,7 @@ func (s *testServer) requestEachRouteOutsideItsGroup() {
 	for call, group := range map[string]string{
 		"POST /v1/sign": "pay", "POST /v1/sign-batch": "pay", "POST /v1/payouts": "pay", "POST /v1/payouts/prepare": "pay",
 		"POST /v1/cancel": "cancel", "GET /v1/receipts/a": "receipts", "GET /v1/allowances/key-0": "allowances", "POST /v1/keys": "keys",
+		"POST /v1/lookups": "receipts",
 	} {
 		method, path, _ := strings.Cut(call, " ")
 		others := slices.DeleteFunc(slices.Clone(allRouteGroups), func(other string) bool { return other == group })
@@ -136,6 +137,7 @@ func TestScopeHoldsOnEveryRoute(t *testing.T) {
 		{"/v1/payouts", payouts, "forbidden ok forbidden forbidden ok forbidden"},
 		{"/v1/payouts/prepare", payouts, "forbidden ok forbidden forbidden ok forbidden"},
 		{"/v1/keys", `{"key_ids":["merchant-1","shop-1",7]}`, "forbidden ok invalid_request"},
+		{"/v1/lookups", `{"request_ids":["shop/1","shop/taken","other/1"]}`, "ok forbidden forbidden"},
 		{"/v1/receipts/shop%2F1", "", "ok"},
 		{"/v1/receipts/shop%2Ftaken", "", "forbidden"},
 		{"/v1/receipts/other%2F1", "", "forbidden"},

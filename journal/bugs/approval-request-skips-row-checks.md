@@ -13,7 +13,7 @@ If the token may not read receipts, an ordinary row passes unchecked.
 
 **Cost.** One lookup for each row. A request of 20,000 rows took 6.0 s instead of 0.25 s, on two CPUs that also ran the cluster.
 A later attempt to recover that failed. The command took 2.3 s of CPU time and the gateway 2.0 s, for 20,000 HTTP calls, and the parties 5.4 s for the 165 envelopes in which those arrived.
-With 1,000 concurrent lookups instead of 512 it took 5.5 and 5.6 s, against 5.8 and 7.3 s, and would need more than the usual 1,024 descriptors. Only a route for many lookups would remove the calls, and the gateway has none.
+With 1,000 concurrent lookups instead of 512 it took 5.5 and 5.6 s, against 5.8 and 7.3 s, and would need more than the usual 1,024 descriptors. Only a route for many lookups would remove the calls, which the gateway [now has](approval-request-call-for-each-row.md).
 Signing the same rows took 4.2 s.
 
 **Test.** `TestApprovalRequestRefusesWhatSigningRefuses`.

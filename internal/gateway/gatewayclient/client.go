@@ -115,6 +115,15 @@ func (c *Client) GetReceipt(ctx context.Context, requestID string) (*receipt.Rec
 	return c.requestReceipt(ctx, http.MethodGet, path, nil)
 }
 
+// GetReceipts calls POST /v1/lookups, for which an older gateway gives CodeUnknownRoute.
+func (c *Client) GetReceipts(ctx context.Context, requestIDs []string) ([]client.Result, error) {
+	body, err := json.Marshal(map[string][]string{"request_ids": requestIDs}, allowInvalidUTF8)
+	if err != nil {
+		return nil, client.Errorf(client.CodeInvalidRequest, "encode request IDs: %w", err)
+	}
+	return c.requestResults(ctx, "/v1/lookups", body, len(requestIDs))
+}
+
 // FetchPolicy calls GET /v1/policy.
 func (c *Client) FetchPolicy(ctx context.Context) (policy *receipt.Policy, err error) {
 	if err := c.sendRequest(ctx, http.MethodGet, "/v1/policy", nil, func(input io.Reader) error {

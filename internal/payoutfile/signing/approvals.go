@@ -16,6 +16,14 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
+// prefetchedBatchCount is the number of batches whose IDs one call looks up.
+const prefetchedBatchCount = 10
+
+// BatchReader is a Signer that looks up many IDs in one call, as *gatewayclient.Client does.
+type BatchReader interface {
+	GetReceipts(ctx context.Context, requestIDs []string) ([]client.Result, error)
+}
+
 // Preparer is a Signer that builds the messages of private payouts, as *gatewayclient.Client does.
 type Preparer interface {
 	PreparePayouts(ctx context.Context, requests []client.Request) ([]gatewayclient.Preparation, error)
@@ -75,28 +83,57 @@ func WriteApprovalRequest(ctx context.Context, options Options, fetchClusterID f
 	}
 	run := &signingRun{options: &options, isApprovalRequest: true}
 	var rows []*batchRow
+	byteCount := 0
 	for row, err := range file.ReadRows() {
 		first := &row
 		if err == nil && file.Summary.RepeatedRowCount > 0 {
 			first, err = file.FindRow(row.RequestID)
 		}
 		if err == nil && first.Offset == row.Offset {
-			rows = append(rows, &batchRow{Row: row})
+			rows, byteCount = append(rows, &batchRow{Row: row}), byteCount+len(row.Message)
 		}
-		if err == nil && len(rows) == maxBatchRows {
-			err, rows = run.writeRequestRows(ctx, writer, rows), rows[:0]
+		if err == nil && (len(rows) == prefetchedBatchCount*maxBatchRows || byteCount >= prefetchedBatchCount*maxBatchBytes) {
+			err, rows, byteCount = run.writeRequestBatches(ctx, writer, rows), rows[:0], 0
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
-	if err := cmp.Or(run.writeRequestRows(ctx, writer, rows), writer.Flush()); err != nil {
+	if err := cmp.Or(run.writeRequestBatches(ctx, writer, rows), writer.Flush()); err != nil {
 		return nil, err
 	}
 	if err := run.result.Refusals.GetError(); err != nil {
 		return nil, payoutfile.NewRefusal(options.InputPath, err)
 	}
 	return file.Summary, output.Commit()
+}
+
+func (r *signingRun) writeRequestBatches(ctx context.Context, writer *approver.RequestWriter, rows []*batchRow) error {
+	r.prefetchLookups(ctx, rows)
+	for part := range slices.Chunk(rows, maxBatchRows) {
+		if err := r.writeRequestRows(ctx, writer, part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// prefetchLookups ignores a failure, such as that of an older gateway, because checkRow looks up each row that has no final answer.
+func (r *signingRun) prefetchLookups(ctx context.Context, rows []*batchRow) {
+	reader, canReadBatch := r.options.Signer.(BatchReader)
+	if !canReadBatch || len(rows) == 0 {
+		return
+	}
+	requestIDs := make([]string, len(rows))
+	for i, row := range rows {
+		requestIDs[i] = row.RequestID
+	}
+	results, _ := reader.GetReceipts(ctx, requestIDs)
+	for i, result := range results {
+		if result.Err == nil || !result.Err.IsRetryable() {
+			rows[i].prefetched = result
+		}
+	}
 }
 
 // writeRequestRows adds to r.result.Refusals, and writes no row once that has one.
@@ -113,7 +150,7 @@ func (r *signingRun) writeRequestRows(ctx context.Context, writer *approver.Requ
 			r.result.Refusals.AddError(row.describeRefusal())
 		}
 	}
-	if len(rows) == 0 || r.result.Refusals.Count > 0 {
+	if r.result.Refusals.Count > 0 {
 		return nil
 	}
 	requests := make([]client.Request, len(rows))

@@ -36,6 +36,8 @@ type batchRow struct {
 	// isChecked means that checkRow has finished. replaced is its result.
 	isChecked bool
 	replaced  *receipt.Receipt
+	// prefetched is a final answer to the lookup of the row's ID, or is empty.
+	prefetched client.Result
 	// isUnlogged means that the row is not logged, and is not sent because the file has objections.
 	isUnlogged bool
 	// isWithheld means that the user keeps the row's receipt out of the output.

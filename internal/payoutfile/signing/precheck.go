@@ -90,7 +90,10 @@ func (r *signingRun) checkRow(ctx context.Context, row *batchRow, payout *receip
 	}
 	if reason != nil || r.looksUpEveryRow() {
 		// A logged row is sent as any other, which compares its message.
-		logged, err := r.options.Signer.GetReceipt(ctx, row.RequestID)
+		logged, err := row.prefetched.Unpack()
+		if row.prefetched == (client.Result{}) {
+			logged, err = r.options.Signer.GetReceipt(ctx, row.RequestID)
+		}
 		if err != nil && client.AsError(err).Code == client.CodeArchived && payout.Scheme == "" {
 			logged, err = r.compareArchivedMessage(ctx, row)
 		}
