@@ -133,11 +133,7 @@ type admission struct {
 	readRate float64
 	// answeredAt is the time of the latest answer, and decidedAt that of the latest call of decideCalls.
 	answeredAt, decidedAt time.Time
-	// busySince is when a call last found none waiting or in flight, and stalledAt the latest time of a stall with a backlog of writes.
-	busySince, stalledAt time.Time
-	// stallCost is that of the calls, other than reads, that have arrived in the current stall.
-	stallCost float64
-	queues    [classCount]waitQueue
+	queues                [classCount]waitQueue
 	// decided holds the calls whose verdicts decideCalls has not yet returned.
 	decided []*call
 }
@@ -158,8 +154,6 @@ func (a *admission) getWaiting() (total load) {
 	}
 	return total
 }
-
-func (a *admission) isIdle() bool { return a.getInFlight() == load{} && a.getWaiting() == load{} }
 
 // getSpentCredits returns the cost of the work in flight.
 func (a *admission) getSpentCredits() float64 {
@@ -244,13 +238,8 @@ func (a *admission) recordVerdict(decided *call, given verdict) {
 func (a *admission) enqueueCall(now time.Time, arrived *call) {
 	class := arrived.getClass()
 	queue := &a.queues[class]
-	if a.isIdle() {
-		a.busySince = now
-	}
 	if class == classRead {
 		a.readRate += arrived.load.getCost() / readDecayTime.Seconds()
-	} else if a.isInStall(now) {
-		a.stallCost += arrived.load.getCost()
 	}
 	if class != classLargeWrite && queue.waiters.Len() == 0 && a.hasRoom(now, class) {
 		a.admitCall(arrived)
@@ -318,26 +307,14 @@ func (a *admission) endOverloadsInStall(now time.Time) {
 	}
 }
 
-func (a *admission) isInStall(now time.Time) bool {
-	return min(now.Sub(a.answeredAt), now.Sub(a.busySince)) >= maxAnswerGap && !a.isIdle()
-}
-
-// detectReadOverload begins an overload of a flood of reads that writes confine to their reserve. That is so
+// detectReadOverload begins an overload of a flood of reads that an overload of writes confines to their reserve. That is so
 // small a part of the grant that their queue would reach maxWait before it has grown by a grant.
-// The backlog of a stall confines them only until it has drained, so that counts only beside an overload of writes.
-// Writers that wait for their answers add nothing in a stall, and so leave no backlog.
+// Writes that are not overloaded may be the backlog of a stall or a batch, which confines the reads only until it has drained.
 func (a *admission) detectReadOverload(now time.Time) {
-	if !a.isInStall(now) {
-		a.stallCost = 0
-	} else if writeHeadroomFactor*a.stallCost > grantFractions[classRead].total*a.grant.Limit {
-		// The backlog would confine the reads by itself.
-		a.stalledAt = now
-	}
 	queue := &a.queues[classRead]
 	isStalled := a.isRecovering || now.Sub(a.answeredAt) >= maxAnswerGap || queue.excess < queue.load.getCost()/2
-	areWritesOverloaded := a.isOverloaded(now, &a.queues[classWrite]) || a.isOverloaded(now, &a.queues[classLargeWrite])
-	hasStallBacklog := !areWritesOverloaded && now.Sub(a.stalledAt) < a.maxWait
-	if isStalled || hasStallBacklog || a.areReadsModerate() || !a.areReadsConfined() {
+	areWritesOverloaded := a.isOverloaded(now, &a.queues[classWrite]) || a.isOverloaded(now, &a.queues[classLargeWrite]) || a.isOverloaded(now, &a.queues[classPrerequisite])
+	if isStalled || !areWritesOverloaded || a.areReadsModerate() || !a.areReadsConfined() {
 		return
 	}
 	maxReadWait := health.ResponseTimeout

@@ -90,6 +90,7 @@ func TestExcessReadsBesideClosedLoopWritersAreRefusedInTime(t *testing.T) {
 	const capacity, waitingCount = 12_000, 2000
 	m := newQueueModel(1)
 	client := m.clients[0]
+	var longestWait time.Duration
 	for step := range 2000 {
 		for client.admission.queues[classWrite].load.requestCount < waitingCount {
 			m.addCall(client, protocol.KindRequests, callLoad)
@@ -98,10 +99,14 @@ func TestExcessReadsBesideClosedLoopWritersAreRefusedInTime(t *testing.T) {
 			client.rates[classRead] = 900
 		}
 		m.runLoad(10*time.Millisecond, capacity)
-		if waitDuration := client.admission.queues[classRead].getLongestWait(m.now); waitDuration > 2100*time.Millisecond {
-			t.Fatalf("a read has waited for %v, expected at most 2.1s", waitDuration)
-		}
+		longestWait = max(longestWait, client.admission.queues[classRead].getLongestWait(m.now))
 	}
+	suite.ExpectFailure(t, suite.KnownBug{Name: "lookups-wait-beside-steady-writes"}, func() error {
+		if longestWait > 2100*time.Millisecond {
+			return fmt.Errorf("a read has waited for %v, expected at most 2.1s", longestWait)
+		}
+		return nil
+	})
 }
 
 // The load is 5,000 payouts a second, of which 30% are replacements with two lookups each.
@@ -121,6 +126,19 @@ func TestLookupsOfReplacementsAreNotRefusedBesideTheirWrites(t *testing.T) {
 	}
 }
 
+func TestExcessReadsBesideAnOverloadOfLookupsOfReplacementsAreRefusedInTime(t *testing.T) {
+	m := newQueueModel(1)
+	m.clients[0].rates[classPrerequisite] = 24_000
+	m.runLoad(5*time.Second, 12_000)
+	m.clients[0].rates[classRead] = 900
+	for range 100 {
+		m.runLoad(100*time.Millisecond, 12_000)
+		if waitDuration := m.clients[0].admission.queues[classRead].getLongestWait(m.now); waitDuration > 1500*time.Millisecond {
+			t.Fatalf("a read has waited for %v, expected at most 1.5s", waitDuration)
+		}
+	}
+}
+
 func TestOverloadOfLookupsOfReplacementsRefusesNoWrite(t *testing.T) {
 	m := newQueueModel(1)
 	m.readDelay, m.readCost, m.clients[0].rates[classPrerequisite] = 2*m.roundTrip, 2, 30_000
@@ -131,22 +149,15 @@ func TestOverloadOfLookupsOfReplacementsRefusesNoWrite(t *testing.T) {
 	requireNoRefusal(t, m, 2*time.Second)
 }
 
-// A gap between answers leaves no backlog of writers that wait for their answers.
-func TestExcessReadsAfterAGapOfClosedLoopWritersAreRefusedInTime(t *testing.T) {
-	const capacity, waitingCount = 12_000, 2000
-	m := newQueueModel(1)
-	client := m.clients[0]
-	for step := range 2000 {
-		for client.admission.queues[classWrite].load.requestCount < waitingCount {
-			m.addCall(client, protocol.KindRequests, callLoad)
-		}
-		if step == 1000 {
-			client.rates[classRead] = 900
-			m.runLoad(600*time.Millisecond, 0)
-		}
-		m.runLoad(10*time.Millisecond, capacity)
-		if waitDuration := client.admission.queues[classRead].getLongestWait(m.now); waitDuration > 2100*time.Millisecond {
-			t.Fatalf("a read has waited for %v, expected at most 2.1s", waitDuration)
+func TestLargeBatchCausesNoRefusalOfManyReads(t *testing.T) {
+	for _, capacity := range []int{16_000, 20_000} {
+		m := newQueueModel(1)
+		m.readDelay, m.readCost, m.clients[0].rates[classRead] = 2*m.roundTrip, 2, 1200
+		m.runWrites(10*time.Second, 10_000, capacity)
+		m.addCall(m.clients[0], protocol.KindRequests, load{requestCount: 15_000, byteCount: 15_000 * modelPayoutSize})
+		m.runLoad(20*time.Second, capacity)
+		if reads := m.getResults(classRead); reads.refusalCount != 0 || reads.totalAnswerCount < 29*1200 {
+			t.Errorf("a capacity of %d gave %d refusals and %d reads, expected none and all", capacity, reads.refusalCount, reads.totalAnswerCount)
 		}
 	}
 }

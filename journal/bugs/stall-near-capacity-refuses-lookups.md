@@ -8,7 +8,7 @@ Status: open. Rank 2.
 
 | Load, as a part of the capacity | Stall of 1 s | 2 s | 4 s |
 |--:|--:|--:|--:|
-| 95% | 3,360 | 9,660 | 19,940 |
+| 95% | 2,900 | 9,660 | 19,940 |
 | 89% | 0 | 7,610 | 15,840 |
 | 78% | 0 | 0 | 11,890 |
 | 62% | 0 | 0 | 2,570 |

@@ -19,10 +19,7 @@ The first version of that rule refused 108 calls of a stall's backlog, which `Te
 The batches got 169,000 to 186,000 receipts, against 174,000 to 221,000, on a busy machine.
 
 **A regression.** A tester then stalled the cluster twice for 2 s at 10,000 payouts and 1,200 lookups a second, and over 5,000 lookups were refused. The stall's backlog had counted as a flood beside confining writes.
-We first required an overload of the writes, but writers in a closed loop have none, and excess lookups again waited for over 5 s (`TestExcessReadsBesideClosedLoopWritersAreRefusedInTime`).
-The early refusal now needs that overload only within 7 s of a stall, and the first case has no refusal (`TestShortStallCausesNoRefusalOfManyReads`). The closed loop passed three of four runs. In the other, beside further tests, 124 of 4,800 lookups were refused after over 5 s, probably because a gap between answers counted as a stall.
-A pause of 0.7 s then reproduced that in two of three runs, with 650 and 659 such lookups. Writers that wait for their answers send nothing in a stall, so a stall now counts only if the writes that arrive in it would confine the reads by themselves.
-No lookup was then refused after over 5 s, in three runs with the pause and four without it. The slowest took 2.2 to 4.2 s. `TestExcessReadsAfterAGapOfClosedLoopWritersAreRefusedInTime` failed without that rule, which changed none of 72 results of the model for writers in an open loop.
+The early refusal now needs an overload of the writes, and that case has no refusal (`TestShortStallCausesNoRefusalOfManyReads`). Writers in a closed loop have no overload, so [excess lookups beside them still wait](lookups-wait-beside-steady-writes.md).
 Nearer to the capacity, [lookups are still refused after a stall](stall-near-capacity-refuses-lookups.md).
 
 **Cost.** Just above the limit of the rate, fewer lookups are answered than just below it.
