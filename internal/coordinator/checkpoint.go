@@ -13,12 +13,7 @@ import (
 // SignCheckpoint returns the log key's signature on body, the text of the
 // checkpoint cosigned, which has five cosignatures. It retries until ctx ends.
 func (c *Coordinator) SignCheckpoint(ctx context.Context, logKey *frost.GroupKey, body []byte, cosigned *wire.Checkpoint) ([]byte, error) {
-	return c.SignCheckpointWhenDue(ctx, logKey, body, cosigned, nil)
-}
-
-// SignCheckpointWhenDue is SignCheckpoint with TaskOptions.Due. If cosigned has no cosignatures, each member waits for its own.
-func (c *Coordinator) SignCheckpointWhenDue(ctx context.Context, logKey *frost.GroupKey, body []byte, cosigned *wire.Checkpoint, due <-chan struct{}) ([]byte, error) {
-	task := c.StartLogTask(due, nil)
+	task := c.StartLogTask(nil, nil)
 	defer task.Close()
 	for {
 		kind, session, err := task.WaitForEvent(ctx)

@@ -55,7 +55,6 @@ type Engine struct {
 	allowances     allowanceQueries
 	submissions    submissionTable
 	readiness      readinessTracker
-	logSignatures  logSignatureCounters
 	epoch          atomic.Pointer[epoch]
 	// warnedAt holds when each party's invalid response was last logged. The goroutine of that party's connection owns it.
 	warnedAt [protocol.PartyCount]time.Time
@@ -106,5 +105,4 @@ func New(config Config) (*Engine, error) {
 func (e *Engine) Close() {
 	e.cancel(ErrClosed)
 	e.workers.Wait()
-	e.logSignatures.logCounters(e.config.Logger)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -27,8 +26,6 @@ type epoch struct {
 	connections *connections
 	keys        *keyCache
 	heads       *headCache
-	// hasSharedSignatures is true from a shared log signature until a submission waits for one in vain.
-	hasSharedSignatures atomic.Bool
 	// ctx ends with the epoch. replaced is closed once Engine.epoch is a later one.
 	ctx      context.Context
 	replaced chan struct{}

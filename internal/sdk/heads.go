@@ -7,7 +7,6 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/purlane/custody/internal/network/wire"
-	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/tlog/cosign"
 	"github.com/purlane/custody/receipt"
 )
@@ -32,7 +31,6 @@ type treeHead struct {
 	// cosigned has only verified cosignatures.
 	cosigned           *wire.Checkpoint
 	logSignature, note []byte
-	shares             [protocol.PartyCount]*wire.HeadShare
 }
 
 type headCache struct {

@@ -125,10 +125,6 @@ func (e *Engine) handleResponse(current *epoch, id protocol.PartyID, frame []byt
 		current.connections.handlePong(now, id, body.Pong)
 	case *wire.ClientResponse_EpochProof:
 		return current.follower.ReceiveProof(body.EpochProof)
-	case *wire.ClientResponse_SignedHead:
-		return current.handleSignedHead(body.SignedHead)
-	case *wire.ClientResponse_HeadShare:
-		return current.handleHeadShare(id, body.HeadShare, &e.logSignatures)
 	case *wire.ClientResponse_Keys:
 		current.keys.addAnswers(id, body.Keys)
 	case *wire.ClientResponse_Outcome:

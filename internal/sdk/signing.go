@@ -22,7 +22,7 @@ func splitEvenly(positions []uint32, maxSize int) iter.Seq[[]uint32] {
 // signTreeHead gets the log key's signature on the tree head of the outcome.
 func (s *submission) signTreeHead() {
 	logKey, err := s.epoch.keys.waitForLogKey(s.ctx)
-	if err != nil || s.waitForSharedSignature() {
+	if err != nil {
 		return
 	}
 	task := s.epoch.coordinator.StartLogTask(s.ordered, &s.group)
@@ -62,11 +62,8 @@ func (s *submission) waitForNote(head *treeHead) []byte {
 			}
 		})
 	}
-	waitStart := time.Now()
 	select {
 	case <-head.signed:
-		s.engine.logSignatures.noteCount.Add(1)
-		s.engine.logSignatures.noteWait.Add(int64(time.Since(waitStart)))
 	case <-s.ctx.Done():
 		return nil
 	}

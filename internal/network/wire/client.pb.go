@@ -73,7 +73,7 @@ func (x Failure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Reason.Descriptor instead.
 func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{10, 0}
+	return file_client_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // ClientRequest is sent to a replica by the SDK or an operator on the client
@@ -325,8 +325,6 @@ type ClientResponse struct {
 	//	*ClientResponse_Result
 	//	*ClientResponse_EpochProof
 	//	*ClientResponse_OldPositions
-	//	*ClientResponse_SignedHead
-	//	*ClientResponse_HeadShare
 	Body          isClientResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -450,24 +448,6 @@ func (x *ClientResponse) GetOldPositions() *OldPositions {
 	return nil
 }
 
-func (x *ClientResponse) GetSignedHead() *Checkpoint {
-	if x != nil {
-		if x, ok := x.Body.(*ClientResponse_SignedHead); ok {
-			return x.SignedHead
-		}
-	}
-	return nil
-}
-
-func (x *ClientResponse) GetHeadShare() *HeadShare {
-	if x != nil {
-		if x, ok := x.Body.(*ClientResponse_HeadShare); ok {
-			return x.HeadShare
-		}
-	}
-	return nil
-}
-
 type isClientResponse_Body interface {
 	isClientResponse_Body()
 }
@@ -511,15 +491,6 @@ type ClientResponse_OldPositions struct {
 	OldPositions *OldPositions `protobuf:"bytes,9,opt,name=old_positions,json=oldPositions,proto3,oneof"`
 }
 
-type ClientResponse_SignedHead struct {
-	// The tree head of an Outcome with its log_signature, from the party that coordinates the shared sessions.
-	SignedHead *Checkpoint `protobuf:"bytes,10,opt,name=signed_head,json=signedHead,proto3,oneof"`
-}
-
-type ClientResponse_HeadShare struct {
-	HeadShare *HeadShare `protobuf:"bytes,11,opt,name=head_share,json=headShare,proto3,oneof"`
-}
-
 func (*ClientResponse_Pong) isClientResponse_Body() {}
 
 func (*ClientResponse_Outcome) isClientResponse_Body() {}
@@ -537,81 +508,6 @@ func (*ClientResponse_Result) isClientResponse_Body() {}
 func (*ClientResponse_EpochProof) isClientResponse_Body() {}
 
 func (*ClientResponse_OldPositions) isClientResponse_Body() {}
-
-func (*ClientResponse_SignedHead) isClientResponse_Body() {}
-
-func (*ClientResponse_HeadShare) isClientResponse_Body() {}
-
-// HeadShare is a party's share in the first shared session for the tree head of an Outcome.
-type HeadShare struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The checkpoint that opened the gate, with five cosignatures.
-	Checkpoint *Checkpoint `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	// These two are those of the Job.
-	Signers        uint32 `protobuf:"varint,2,opt,name=signers,proto3" json:"signers,omitempty"`
-	SigningPackage []byte `protobuf:"bytes,3,opt,name=signing_package,json=signingPackage,proto3" json:"signing_package,omitempty"`
-	Share          []byte `protobuf:"bytes,4,opt,name=share,proto3" json:"share,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *HeadShare) Reset() {
-	*x = HeadShare{}
-	mi := &file_client_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HeadShare) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HeadShare) ProtoMessage() {}
-
-func (x *HeadShare) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HeadShare.ProtoReflect.Descriptor instead.
-func (*HeadShare) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *HeadShare) GetCheckpoint() *Checkpoint {
-	if x != nil {
-		return x.Checkpoint
-	}
-	return nil
-}
-
-func (x *HeadShare) GetSigners() uint32 {
-	if x != nil {
-		return x.Signers
-	}
-	return 0
-}
-
-func (x *HeadShare) GetSigningPackage() []byte {
-	if x != nil {
-		return x.SigningPackage
-	}
-	return nil
-}
-
-func (x *HeadShare) GetShare() []byte {
-	if x != nil {
-		return x.Share
-	}
-	return nil
-}
 
 type Pong struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -631,7 +527,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_client_proto_msgTypes[4]
+	mi := &file_client_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +539,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[4]
+	mi := &file_client_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +552,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{4}
+	return file_client_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Pong) GetCaughtUp() bool {
@@ -711,7 +607,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +619,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +632,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{5}
+	return file_client_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Grant) GetCreditCount() uint32 {
@@ -781,7 +677,7 @@ type ClientLoad struct {
 
 func (x *ClientLoad) Reset() {
 	*x = ClientLoad{}
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +689,7 @@ func (x *ClientLoad) String() string {
 func (*ClientLoad) ProtoMessage() {}
 
 func (x *ClientLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +702,7 @@ func (x *ClientLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientLoad.ProtoReflect.Descriptor instead.
 func (*ClientLoad) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{6}
+	return file_client_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClientLoad) GetClientCount() uint32 {
@@ -847,7 +743,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +755,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +768,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{7}
+	return file_client_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Submit) GetSubmissionId() uint64 {
@@ -916,7 +812,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +824,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +837,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{8}
+	return file_client_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Outcome) GetSubmissionId() uint64 {
@@ -999,7 +895,7 @@ type OldPositions struct {
 
 func (x *OldPositions) Reset() {
 	*x = OldPositions{}
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +907,7 @@ func (x *OldPositions) String() string {
 func (*OldPositions) ProtoMessage() {}
 
 func (x *OldPositions) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +920,7 @@ func (x *OldPositions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldPositions.ProtoReflect.Descriptor instead.
 func (*OldPositions) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{9}
+	return file_client_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OldPositions) GetSubmissionId() uint64 {
@@ -1054,7 +950,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +962,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +975,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{10}
+	return file_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Failure) GetReason() Failure_Reason {
@@ -1119,7 +1015,7 @@ type KeyQuery struct {
 
 func (x *KeyQuery) Reset() {
 	*x = KeyQuery{}
-	mi := &file_client_proto_msgTypes[11]
+	mi := &file_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1027,7 @@ func (x *KeyQuery) String() string {
 func (*KeyQuery) ProtoMessage() {}
 
 func (x *KeyQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[11]
+	mi := &file_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1040,7 @@ func (x *KeyQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyQuery.ProtoReflect.Descriptor instead.
 func (*KeyQuery) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{11}
+	return file_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeyQuery) GetKeyIds() []string {
@@ -1183,7 +1079,7 @@ type KeyList struct {
 
 func (x *KeyList) Reset() {
 	*x = KeyList{}
-	mi := &file_client_proto_msgTypes[12]
+	mi := &file_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1091,7 @@ func (x *KeyList) String() string {
 func (*KeyList) ProtoMessage() {}
 
 func (x *KeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[12]
+	mi := &file_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1104,7 @@ func (x *KeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyList.ProtoReflect.Descriptor instead.
 func (*KeyList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{12}
+	return file_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *KeyList) GetKeys() []*Key {
@@ -1246,7 +1142,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_client_proto_msgTypes[13]
+	mi := &file_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1154,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[13]
+	mi := &file_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1167,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{13}
+	return file_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Key) GetKeyId() string {
@@ -1307,7 +1203,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"custody.v1\x1a\x10checkpoint.proto\x1a\rrefusal.proto\x1a\rsigning.proto\x1a\fstatus.proto\"\x9e\x02\n" +
+	"custody.v1\x1a\rrefusal.proto\x1a\rsigning.proto\x1a\fstatus.proto\"\x9e\x02\n" +
 	"\rClientRequest\x12\x14\n" +
 	"\x04ping\x18\x01 \x01(\bH\x00R\x04ping\x12,\n" +
 	"\x06submit\x18\x02 \x01(\v2\x12.custody.v1.SubmitH\x00R\x06submit\x12\x1a\n" +
@@ -1322,7 +1218,7 @@ const file_client_proto_rawDesc = "" +
 	"\fcredit_count\x18\x01 \x01(\rR\vcreditCount\x12\"\n" +
 	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\x12\"\n" +
 	"\rlink_delay_us\x18\x03 \x01(\rR\vlinkDelayUs\x12\x1c\n" +
-	"\texcessive\x18\x04 \x01(\bR\texcessive\"\xba\x04\n" +
+	"\texcessive\x18\x04 \x01(\bR\texcessive\"\xc7\x03\n" +
 	"\x0eClientResponse\x12&\n" +
 	"\x04pong\x18\x01 \x01(\v2\x10.custody.v1.PongH\x00R\x04pong\x12/\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x13.custody.v1.OutcomeH\x00R\aoutcome\x12/\n" +
@@ -1334,20 +1230,8 @@ const file_client_proto_rawDesc = "" +
 	"\x06result\x18\a \x01(\v2\x15.custody.v1.JobResultH\x00R\x06result\x12!\n" +
 	"\vepoch_proof\x18\b \x01(\fH\x00R\n" +
 	"epochProof\x12?\n" +
-	"\rold_positions\x18\t \x01(\v2\x18.custody.v1.OldPositionsH\x00R\foldPositions\x129\n" +
-	"\vsigned_head\x18\n" +
-	" \x01(\v2\x16.custody.v1.CheckpointH\x00R\n" +
-	"signedHead\x126\n" +
-	"\n" +
-	"head_share\x18\v \x01(\v2\x15.custody.v1.HeadShareH\x00R\theadShareB\x06\n" +
-	"\x04body\"\x9c\x01\n" +
-	"\tHeadShare\x126\n" +
-	"\n" +
-	"checkpoint\x18\x01 \x01(\v2\x16.custody.v1.CheckpointR\n" +
-	"checkpoint\x12\x18\n" +
-	"\asigners\x18\x02 \x01(\rR\asigners\x12'\n" +
-	"\x0fsigning_package\x18\x03 \x01(\fR\x0esigningPackage\x12\x14\n" +
-	"\x05share\x18\x04 \x01(\fR\x05share\"\xe1\x01\n" +
+	"\rold_positions\x18\t \x01(\v2\x18.custody.v1.OldPositionsH\x00R\foldPositionsB\x06\n" +
+	"\x04body\"\xe1\x01\n" +
 	"\x04Pong\x12\x1b\n" +
 	"\tcaught_up\x18\x01 \x01(\bR\bcaughtUp\x123\n" +
 	"\treadiness\x18\x02 \x01(\v2\x15.custody.v1.ReadinessR\treadiness\x125\n" +
@@ -1419,57 +1303,52 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_client_proto_goTypes = []any{
 	(Failure_Reason)(0),      // 0: custody.v1.Failure.Reason
 	(*ClientRequest)(nil),    // 1: custody.v1.ClientRequest
 	(*Demand)(nil),           // 2: custody.v1.Demand
 	(*ClientResponse)(nil),   // 3: custody.v1.ClientResponse
-	(*HeadShare)(nil),        // 4: custody.v1.HeadShare
-	(*Pong)(nil),             // 5: custody.v1.Pong
-	(*Grant)(nil),            // 6: custody.v1.Grant
-	(*ClientLoad)(nil),       // 7: custody.v1.ClientLoad
-	(*Submit)(nil),           // 8: custody.v1.Submit
-	(*Outcome)(nil),          // 9: custody.v1.Outcome
-	(*OldPositions)(nil),     // 10: custody.v1.OldPositions
-	(*Failure)(nil),          // 11: custody.v1.Failure
-	(*KeyQuery)(nil),         // 12: custody.v1.KeyQuery
-	(*KeyList)(nil),          // 13: custody.v1.KeyList
-	(*Key)(nil),              // 14: custody.v1.Key
-	(*Job)(nil),              // 15: custody.v1.Job
-	(*NonceCommitments)(nil), // 16: custody.v1.NonceCommitments
-	(*JobResult)(nil),        // 17: custody.v1.JobResult
-	(*Checkpoint)(nil),       // 18: custody.v1.Checkpoint
-	(*Readiness)(nil),        // 19: custody.v1.Readiness
-	(*Refusal)(nil),          // 20: custody.v1.Refusal
+	(*Pong)(nil),             // 4: custody.v1.Pong
+	(*Grant)(nil),            // 5: custody.v1.Grant
+	(*ClientLoad)(nil),       // 6: custody.v1.ClientLoad
+	(*Submit)(nil),           // 7: custody.v1.Submit
+	(*Outcome)(nil),          // 8: custody.v1.Outcome
+	(*OldPositions)(nil),     // 9: custody.v1.OldPositions
+	(*Failure)(nil),          // 10: custody.v1.Failure
+	(*KeyQuery)(nil),         // 11: custody.v1.KeyQuery
+	(*KeyList)(nil),          // 12: custody.v1.KeyList
+	(*Key)(nil),              // 13: custody.v1.Key
+	(*Job)(nil),              // 14: custody.v1.Job
+	(*NonceCommitments)(nil), // 15: custody.v1.NonceCommitments
+	(*JobResult)(nil),        // 16: custody.v1.JobResult
+	(*Readiness)(nil),        // 17: custody.v1.Readiness
+	(*Refusal)(nil),          // 18: custody.v1.Refusal
 }
 var file_client_proto_depIdxs = []int32{
-	8,  // 0: custody.v1.ClientRequest.submit:type_name -> custody.v1.Submit
-	12, // 1: custody.v1.ClientRequest.key_query:type_name -> custody.v1.KeyQuery
-	15, // 2: custody.v1.ClientRequest.job:type_name -> custody.v1.Job
+	7,  // 0: custody.v1.ClientRequest.submit:type_name -> custody.v1.Submit
+	11, // 1: custody.v1.ClientRequest.key_query:type_name -> custody.v1.KeyQuery
+	14, // 2: custody.v1.ClientRequest.job:type_name -> custody.v1.Job
 	2,  // 3: custody.v1.ClientRequest.demand:type_name -> custody.v1.Demand
-	5,  // 4: custody.v1.ClientResponse.pong:type_name -> custody.v1.Pong
-	9,  // 5: custody.v1.ClientResponse.outcome:type_name -> custody.v1.Outcome
-	11, // 6: custody.v1.ClientResponse.failure:type_name -> custody.v1.Failure
-	13, // 7: custody.v1.ClientResponse.keys:type_name -> custody.v1.KeyList
-	16, // 8: custody.v1.ClientResponse.commitments:type_name -> custody.v1.NonceCommitments
-	17, // 9: custody.v1.ClientResponse.result:type_name -> custody.v1.JobResult
-	10, // 10: custody.v1.ClientResponse.old_positions:type_name -> custody.v1.OldPositions
-	18, // 11: custody.v1.ClientResponse.signed_head:type_name -> custody.v1.Checkpoint
-	4,  // 12: custody.v1.ClientResponse.head_share:type_name -> custody.v1.HeadShare
-	18, // 13: custody.v1.HeadShare.checkpoint:type_name -> custody.v1.Checkpoint
-	19, // 14: custody.v1.Pong.readiness:type_name -> custody.v1.Readiness
-	7,  // 15: custody.v1.Pong.other_load:type_name -> custody.v1.ClientLoad
-	6,  // 16: custody.v1.Pong.grant:type_name -> custody.v1.Grant
-	20, // 17: custody.v1.Outcome.refusals:type_name -> custody.v1.Refusal
-	0,  // 18: custody.v1.Failure.reason:type_name -> custody.v1.Failure.Reason
-	14, // 19: custody.v1.KeyList.keys:type_name -> custody.v1.Key
-	14, // 20: custody.v1.KeyList.namespaces:type_name -> custody.v1.Key
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	4,  // 4: custody.v1.ClientResponse.pong:type_name -> custody.v1.Pong
+	8,  // 5: custody.v1.ClientResponse.outcome:type_name -> custody.v1.Outcome
+	10, // 6: custody.v1.ClientResponse.failure:type_name -> custody.v1.Failure
+	12, // 7: custody.v1.ClientResponse.keys:type_name -> custody.v1.KeyList
+	15, // 8: custody.v1.ClientResponse.commitments:type_name -> custody.v1.NonceCommitments
+	16, // 9: custody.v1.ClientResponse.result:type_name -> custody.v1.JobResult
+	9,  // 10: custody.v1.ClientResponse.old_positions:type_name -> custody.v1.OldPositions
+	17, // 11: custody.v1.Pong.readiness:type_name -> custody.v1.Readiness
+	6,  // 12: custody.v1.Pong.other_load:type_name -> custody.v1.ClientLoad
+	5,  // 13: custody.v1.Pong.grant:type_name -> custody.v1.Grant
+	18, // 14: custody.v1.Outcome.refusals:type_name -> custody.v1.Refusal
+	0,  // 15: custody.v1.Failure.reason:type_name -> custody.v1.Failure.Reason
+	13, // 16: custody.v1.KeyList.keys:type_name -> custody.v1.Key
+	13, // 17: custody.v1.KeyList.namespaces:type_name -> custody.v1.Key
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -1477,7 +1356,6 @@ func file_client_proto_init() {
 	if File_client_proto != nil {
 		return
 	}
-	file_checkpoint_proto_init()
 	file_refusal_proto_init()
 	file_signing_proto_init()
 	file_status_proto_init()
@@ -1499,8 +1377,6 @@ func file_client_proto_init() {
 		(*ClientResponse_Result)(nil),
 		(*ClientResponse_EpochProof)(nil),
 		(*ClientResponse_OldPositions)(nil),
-		(*ClientResponse_SignedHead)(nil),
-		(*ClientResponse_HeadShare)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1508,7 +1384,7 @@ func file_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -81,8 +81,6 @@ type Config struct {
 	BuildReadiness func(clientKey ed25519.PublicKey) *wire.Readiness
 	// WaitForHead returns once a checkpoint of size entries or more has five cosignatures.
 	WaitForHead func(ctx context.Context, size uint64) (*wire.Checkpoint, error)
-	// WaitForSignedHead, unless nil, returns the response with the log signature of the tree head of size, or nil.
-	WaitForSignedHead func(ctx context.Context, size uint64) []byte
 	// OrderSeconds records the time from a Submit to its outcome.
 	OrderSeconds prometheus.Observer
 	Logger       *slog.Logger

@@ -169,17 +169,6 @@ func (c *connection) runSubmission(ctx context.Context, running *submission) *wi
 	if _, err := c.server.config.WaitForHead(ctx, outcome.TreeSize); err == nil {
 		running.ticket.MarkCommitted(time.Now(), decided.applyDelay)
 	}
-	if waitForSignedHead := c.server.config.WaitForSignedHead; waitForSignedHead != nil {
-		// A client that has used its own session has released the submission, and needs the frame to leave that fallback.
-		go func() {
-			if frame := waitForSignedHead(c.conn.Context(), outcome.TreeSize); frame != nil {
-				c.conn.SendFrame(frame)
-			}
-		}()
-	}
-	if frame, maxDelay := c.server.config.Relay.WaitForHeadShare(ctx, running.signing); frame != nil {
-		c.conn.SendDeferredFrame(frame, maxDelay)
-	}
 	<-ctx.Done()
 	return nil
 }

@@ -75,8 +75,6 @@ type Epoch struct {
 	relay       *relay.Relay
 	coordinator *coordinator.Coordinator
 	clients     *clientapi.Server
-
-	sharedSigner *sharedSigner
 }
 
 // New creates the components, and starts none of them.
@@ -121,7 +119,6 @@ func New(configuration Config) (*Epoch, error) {
 }
 
 func (e *Epoch) observeApplied(applied chain.AppliedBlock) {
-	e.sharedSigner.addHead(applied.Head.Size, applied.Head.Root)
 	e.config.Outcomes.RecordBlock(applied)
 	e.collector.AddHead(applied.Head.Size, applied.Head.Root)
 	e.config.Heartbeats.AddHead(applied.Head.Height, applied.Head.Size, applied.Head.Root)

@@ -38,10 +38,6 @@ func (e *Epoch) assembleSigning() {
 		Store: e.config.Store, State: e.config.Machine, Checkpoints: e.collector, Submit: e.ordering.Submit,
 		CosignSeconds: e.config.Stages.cosignSeconds, SignSeconds: e.config.Stages.signSeconds, Logger: e.config.Logger, Metrics: e.config.Metrics,
 	})
-	var waitForSignedHead func(context.Context, uint64) []byte
-	if e.sharedSigner = newSharedSigner(e); e.sharedSigner != nil {
-		waitForSignedHead = e.sharedSigner.waitForSignedHead
-	}
 	e.clients = clientapi.NewServer(clientapi.Config{
 		Epoch: e.membership.Epoch, Machine: e.config.Machine, Outcomes: e.config.Outcomes, Relay: e.relay, Submit: e.ordering.SubmitRequests, ReadEntry: e.readEntry,
 		WatchEnvelope: e.ordering.WatchEnvelope,
@@ -52,7 +48,7 @@ func (e *Epoch) assembleSigning() {
 			readiness.RulesVersion = uint32(e.config.Machine.GetRulesVersion())
 			return readiness
 		},
-		WaitForHead: e.collector.WaitForHead, WaitForSignedHead: waitForSignedHead,
+		WaitForHead:  e.collector.WaitForHead,
 		OrderSeconds: prometheus.ObserverFunc(e.config.Stages.observeOrdering), Logger: e.config.Logger, Metrics: e.config.Metrics,
 	})
 	e.coordinator = coordinator.New(coordinator.Config{Logger: e.config.Logger, Metrics: e.config.Metrics})
@@ -66,7 +62,6 @@ func (e *Epoch) runSigning(ctx context.Context) {
 	running.Go(func() { e.collector.Run(ctx) })
 	running.Go(func() { e.coordinator.Run(ctx) })
 	running.Go(func() { e.publisher.Run(ctx) })
-	running.Go(func() { e.sharedSigner.runSessions(ctx) })
 	running.Go(func() { e.refreshSavedCheckpoint(ctx) })
 	for _, party := range protocol.AllParties.ListMembers() {
 		running.Go(func() {

@@ -26,17 +26,6 @@ func checkOwnTree(ctx context.Context, config *Config, checkpoint *wire.Checkpoi
 	return CheckRoot(config.Store, checkpoint)
 }
 
-// waitForOwnHead returns this party's checkpoint with five cosignatures that has the size and root of head.
-func waitForOwnHead(ctx context.Context, config *Config, head *wire.Checkpoint) (*wire.Checkpoint, error) {
-	ctx, cancel := context.WithTimeout(ctx, health.ResponseTimeout)
-	defer cancel()
-	cosigned, err := config.Checkpoints.WaitForHead(ctx, head.Size)
-	if err == nil && (cosigned.Size != head.Size || !bytes.Equal(cosigned.Root, head.Root)) {
-		return nil, fmt.Errorf("the tree head of size %d has no quorum of cosignatures", head.Size)
-	}
-	return cosigned, err
-}
-
 // CheckRoot returns nil if the tree in store has the size and root of checkpoint.
 func CheckRoot(store Store, checkpoint *wire.Checkpoint) error {
 	root, err := store.ReadSubtreeHash(0, checkpoint.Size)

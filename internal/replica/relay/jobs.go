@@ -113,7 +113,6 @@ func (c *Coordinator) StartJob(request *wire.Job, submission *Submission) (err e
 		} else {
 			c.account.forwardedJobs.Inc()
 			j.sendResult(result)
-			c.relay.recordHeadShare(request, result)
 		}
 	})
 	return nil
@@ -232,11 +231,6 @@ func (j *job) obtainResult() (*wire.JobResult, error) {
 	if j.submission != nil {
 		var err error
 		if messages, err = j.collectEvidence(evidence); err != nil {
-			return nil, err
-		}
-	} else if len(evidence.Checkpoint.Cosignatures) == 0 {
-		var err error
-		if evidence.Checkpoint, err = waitForOwnHead(j.ctx, j.config, evidence.Checkpoint); err != nil {
 			return nil, err
 		}
 	} else if err := checkOwnTree(j.ctx, j.config, evidence.Checkpoint); err != nil {

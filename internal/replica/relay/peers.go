@@ -13,8 +13,8 @@ import (
 // A peer signs only checkpoints, so it gets a small part of the signers' time.
 const (
 	maxPeerPoolDepth = 256
-	// maxPeerJobRate is in jobs a second. It covers six sessions for each block.
-	maxPeerJobRate = 600
+	// maxPeerJobRate is in jobs a second. It covers six sessions for each checkpoint.
+	maxPeerJobRate = 100
 	// poolJobEquivalent is the number of jobs that cost as much as filling a pool.
 	poolJobEquivalent = 20
 )

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"sync"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
@@ -71,8 +70,6 @@ type Relay struct {
 	// waitingBudget covers the jobs that wait for a signer's budget.
 	waitingBudget *quota.Budget
 	peerLimiters  [protocol.PartyCount]*rate.Limiter
-	// headShares is indexed by tree size, and may be nil.
-	headShares *lru.Cache[uint64, *headShare]
 
 	mutex        sync.Mutex // guards the fields below
 	accounts     map[string]*account
@@ -91,7 +88,7 @@ func New(config Config) *Relay {
 	r := &Relay{
 		config: config, readBudget: quota.NewBudget(maxOpenReadBytes), accounts: make(map[string]*account),
 		coordinators: make(map[*Coordinator]struct{}), signers: make(map[*signerLink]struct{}), pools: make(map[uint64]*pool),
-		signerVersions: make(map[*transport.Conn]uint8), waitingBudget: quota.NewBudget(maxWaitingJobBytes), headShares: newHeadShares(),
+		signerVersions: make(map[*transport.Conn]uint8), waitingBudget: quota.NewBudget(maxWaitingJobBytes),
 	}
 	for i := range r.peerLimiters {
 		r.peerLimiters[i] = rate.NewLimiter(maxPeerJobRate, maxPeerJobRate)
