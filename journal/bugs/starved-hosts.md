@@ -20,4 +20,4 @@ Fewer than five hosts run for 77% of the time, and no timeout shortens the wait 
 **Test.** `TestHostsThatStopForASecondKeepPromisedLatency` is an expected failure in the simulation.
 
 **Two further leads** came from a tester on five shared cores, and were not repeated on idle ones. Two Byzantine leaders with six behaviours, a flood among them, gave a p99 of 2.2 and 2.6 s, and 2.3 s at `4d226d08`.
-With fsyncs of 200 ms, a restart took about 7 s, and killing the leader and another party gave 2.2 s.
+With fsyncs of 200 ms, killing the leader and another party gave 2.2 s. A restart took about 7 s there, which is [fixed](restart-waits-for-serial-fsyncs.md).

@@ -104,7 +104,7 @@ func (l *RecordLog) closeFiles() (err error) {
 }
 
 func (l *RecordLog) recoverRecords() ([][]byte, error) {
-	if err := errors.Join(SyncData(l.file), DropCache(l.file, 0)); err != nil {
+	if err := syncExistingFile(l.file); err != nil {
 		return nil, err
 	}
 	info, err := l.file.Stat()
@@ -129,7 +129,11 @@ func (l *RecordLog) recoverRecords() ([][]byte, error) {
 	l.markerPrefix = bytes.Clone(data[HeaderSize:][:markerPrefixSize])
 	l.inspection.IsUncertain = !bytes.Equal(l.markerPrefix, bindMarkerPrefix(l.markerPrefix[:markerNonceEnd], identity))
 	l.length, l.recordsEnd = int64(validLength), int64(validLength)
-	if err := errors.Join(l.file.Truncate(l.length), SyncDirectory(filepath.Dir(l.path))); err != nil {
+	if validLength == len(data) {
+		// The first fsync has covered all that was read.
+		return records, l.markSynced(l.length)
+	}
+	if err := l.file.Truncate(l.length); err != nil {
 		return nil, err
 	}
 	return records, l.Sync()
@@ -277,9 +281,14 @@ func (l *RecordLog) syncRecords() (isUnlinked bool, err error) {
 	if err := l.recordFailure(linkErr); err != nil {
 		return false, err
 	}
+	return false, l.markSynced(length)
+}
+
+// markSynced appends the marker of an fsync that has covered length bytes. The caller holds mutex, or is opening the log.
+func (l *RecordLog) markSynced(length int64) error {
 	l.syncedLength = max(l.syncedLength, length)
 	l.buffer = appendSyncMarker(l.buffer[:0], l.length, l.markerPrefix, length)
-	return false, l.writeBuffer()
+	return l.writeBuffer()
 }
 
 // syncData records a failure before another fsync can use the descriptor that has reported it.

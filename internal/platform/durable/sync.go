@@ -3,6 +3,7 @@ package durable
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 )
 
@@ -35,4 +36,12 @@ func SyncDirectory(path string) error {
 		return err
 	}
 	return errors.Join(syncFile(directory, (*os.File).Sync), directory.Close())
+}
+
+// syncExistingFile makes file and its name durable, whichever process wrote them, and later reads come from the device.
+// Both already exist, so neither fsync has to precede the other.
+func syncExistingFile(file *os.File) error {
+	directoryResult := make(chan error, 1)
+	go func() { directoryResult <- SyncDirectory(filepath.Dir(file.Name())) }()
+	return errors.Join(SyncData(file), DropCache(file, 0), <-directoryResult)
 }

@@ -283,7 +283,7 @@ func (t *Table) SyncExisting(first uint64) error {
 		} else if err != nil {
 			return err
 		}
-		if err := errors.Join(SyncData(file), DropCache(file, 0), file.Close(), SyncDirectory(t.directory)); err != nil {
+		if err := errors.Join(syncExistingFile(file), file.Close()); err != nil {
 			return err
 		}
 	}

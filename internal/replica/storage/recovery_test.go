@@ -277,3 +277,15 @@ func TestSnapshotSyncMakesExistingRecordsDurable(t *testing.T) {
 	disk.Restart(durabletest.LoseAllWrites)
 	assert.RequireNoError(t, chain.compareStore(t, openTestStore(t, disk.Directory), 12))
 }
+
+func TestOpenWaitsForFourSyncsInSeries(t *testing.T) {
+	t.Parallel()
+	directory := newTestChain(1, 60).buildStore(t, 50)
+	count := durabletest.CountSerialSyncs(t, directory, func(t *testing.T, stopCounting func()) {
+		openTestStore(t, directory)
+		stopCounting()
+	})
+	if count != 4 {
+		t.Errorf("the store waited for %d syncs in series, expected 1 for the chain, 1 for the log and 2 for the index's manifest", count)
+	}
+}

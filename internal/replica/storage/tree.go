@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/platform/paged"
 	"github.com/purlane/custody/receipt"
@@ -92,14 +94,16 @@ func openTree(directory string, segmentSize uint64, cacheSlots int, edge *treeEd
 	if head.edgeChunk, err = parseChunk(edge.records[0], countEdgeChildren(edge.size, 0), &head.dictionary); err != nil {
 		return nil, err
 	}
+	var syncs errgroup.Group
 	for level := range levelCount {
 		t.tables[level] = durable.NewTable(filepath.Join(directory, fmt.Sprintf("level-%d", level)), logFormat, segmentSize)
-		if err := t.tables[level].SyncExisting(countRecords(edge.size, level)); err != nil {
-			return nil, err
-		}
+		syncs.Go(func() error { return t.tables[level].SyncExisting(countRecords(edge.size, level)) })
 		if level > 0 {
 			t.branches[level], head.edgeBranches[level] = make(slotCache[branch], cacheSlots), parseBranch(edge.records[level])
 		}
+	}
+	if err := syncs.Wait(); err != nil {
+		return nil, err
 	}
 	return t, head.publishHead()
 }

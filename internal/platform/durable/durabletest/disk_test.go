@@ -130,6 +130,37 @@ func TestRecordLogKeepsSyncedRecords(t *testing.T) {
 	})
 }
 
+// The first process is killed before it has synced its record or the file's name.
+func TestOpenedRecordLogIsDurableAfterOneSyncInSeries(t *testing.T) {
+	source := filepath.Join(t.TempDir(), "log")
+	log, _, err := durable.OpenRecordLog(source)
+	assert.RequireNoError(t, errors.Join(err, log.Append(getStepData(0)), log.Close()))
+	disk := NewDisk(t, 0)
+	path := filepath.Join(disk.Directory, "log")
+	assert.RequireNoError(t, os.WriteFile(path, assert.RequireValue(os.ReadFile(source)), durable.FileMode))
+	count := CountSerialSyncs(t, disk.Directory, func(t *testing.T, stopCounting func()) {
+		log, _, err := durable.OpenRecordLog(path)
+		stopCounting()
+		assert.RequireNoError(t, errors.Join(err, log.Close()))
+	})
+	if count != 1 {
+		t.Errorf("OpenRecordLog waited for %d syncs in series, expected 1", count)
+	}
+	log, records, err := durable.OpenRecordLog(filepath.Join(disk.CopySynced(), "log"))
+	assert.RequireNoError(t, err)
+	defer log.Close()
+	if len(records) != 1 {
+		t.Errorf("a power loss leaves %d records, expected the one that was opened", len(records))
+	}
+	// The marker of that sync makes a damaged record corrupt instead of a torn tail.
+	data := assert.RequireValue(os.ReadFile(path))
+	data[len(data)/2] ^= 1
+	assert.RequireNoError(t, os.WriteFile(path, data, durable.FileMode))
+	if _, _, err := durable.OpenRecordLog(path); !errors.Is(err, durable.ErrCorrupt) {
+		t.Errorf("the damaged log has error %v, expected ErrCorrupt", err)
+	}
+}
+
 func TestTableKeepsSyncedRecords(t *testing.T) {
 	const segmentSize, first = 1 << 10, 1<<10 - 2
 	format := durable.Format{Magic: "TESTTEST", Version: 1}

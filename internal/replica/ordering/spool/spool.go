@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/protocol"
 )
@@ -21,8 +23,11 @@ const segmentSize = 4 << 20
 // A write ends with the record that reaches minWriteSize, because the log keeps a buffer as large as its largest write.
 const minWriteSize = 128 << 10
 
-// maxPreloadBytes bounds the memory of the records that Open reads, apart from one segment.
+// maxPreloadBytes bounds the memory of the records that a start reads at a time, apart from one segment.
 const maxPreloadBytes = 8 * segmentSize
+
+// maxConcurrentReads bounds the segments that a start has open. Each earlier start can have left two small ones.
+const maxConcurrentReads = 16
 
 // segment is one record log of the spool.
 type segment struct {
@@ -77,40 +82,59 @@ func Open(directory string, logger *slog.Logger, durableTimeMS uint64) (*Spool, 
 		}
 		s.unreadPaths, s.nextNumber = append(s.unreadPaths, filepath.Join(directory, file.Name())), max(s.nextNumber, number+1)
 	}
-	for byteCount := 0; len(s.unreadPaths) > 0 && byteCount < maxPreloadBytes; {
-		records, err := s.readNextSegment()
-		if err != nil {
-			return nil, err
-		}
-		for _, stored := range records {
-			byteCount += recordHeaderSize + len(stored.frame)
-		}
-		s.preloaded = append(s.preloaded, records...)
-	}
 	s.prepareSegment(nil, 0)
+	s.preloaded, err = s.readNextSegments()
 	s.current = <-s.next
 	if s.current.err != nil {
-		return nil, s.current.err
+		return nil, errors.Join(err, s.current.err)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.current.log.Close())
 	}
 	s.prepareSegment(nil, durableTimeMS)
 	return s, nil
 }
 
-// readNextSegment moves the first unread segment to the sealed ones, and returns its records.
-func (s *Spool) readNextSegment() ([]record, error) {
-	next := segment{path: s.unreadPaths[0]}
-	records, err := readRecords(next.path)
+// readNextSegments moves the first unread segments to the sealed ones, up to the one that reaches
+// maxPreloadBytes, and returns their records. It reads them concurrently, because each takes an fsync.
+func (s *Spool) readNextSegments() ([]record, error) {
+	var segments []segment
+	for byteCount := int64(0); len(s.unreadPaths) > 0 && byteCount < maxPreloadBytes; s.unreadPaths = s.unreadPaths[1:] {
+		// The read reports a failure.
+		if info, err := os.Stat(s.unreadPaths[0]); err == nil {
+			byteCount += info.Size()
+		}
+		segments = append(segments, segment{path: s.unreadPaths[0]})
+	}
+	records := make([][]record, len(segments))
+	var readers errgroup.Group
+	readers.SetLimit(maxConcurrentReads)
+	for index := range segments {
+		readers.Go(func() (err error) {
+			records[index], err = s.readSegment(&segments[index])
+			return err
+		})
+	}
+	if err := readers.Wait(); err != nil {
+		return nil, err
+	}
+	s.sealed = append(s.sealed, segments...)
+	return slices.Concat(records...), nil
+}
+
+// readSegment returns the records of target, and sets its notAfterMS.
+func (s *Spool) readSegment(target *segment) ([]record, error) {
+	records, err := readRecords(target.path)
 	if errors.Is(err, durable.ErrCorrupt) {
 		s.logger.Warn("skipping a corrupt spool segment; peers hold its envelopes", "error", err)
 		// If the read error is transient and hit the peers too, the next start needs this file.
-		next.notAfterMS = uint64(time.Now().Add(protocol.MaxEnvelopeLifetime + protocol.MaxClockSkew).UnixMilli())
+		target.notAfterMS = uint64(time.Now().Add(protocol.MaxEnvelopeLifetime + protocol.MaxClockSkew).UnixMilli())
 	} else if err != nil {
 		return nil, err
 	}
 	for _, stored := range records {
-		next.notAfterMS = max(next.notAfterMS, stored.notAfterMS)
+		target.notAfterMS = max(target.notAfterMS, stored.notAfterMS)
 	}
-	s.sealed, s.unreadPaths = append(s.sealed, next), s.unreadPaths[1:]
 	return records, nil
 }
 
@@ -123,7 +147,7 @@ func (s *Spool) RestoreEnvelopes(isNeeded Filter, restore func(*protocol.Envelop
 		if err := s.restoreRecords(records, isNeeded, restore); err != nil || len(s.unreadPaths) == 0 {
 			return err
 		}
-		if records, err = s.readNextSegment(); err != nil {
+		if records, err = s.readNextSegments(); err != nil {
 			return err
 		}
 	}

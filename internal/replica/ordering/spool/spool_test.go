@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/platform/durable/durabletest"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/assert"
 )
@@ -61,6 +62,21 @@ func TestOpenDeletesExpiredSegments(t *testing.T) {
 		t.Fatal(err)
 	}
 	requireRestored(t, directory, 9, 10)
+}
+
+func TestOpenSyncsItsSegmentsConcurrently(t *testing.T) {
+	directory := t.TempDir()
+	writeEnvelopes(t, directory, 25, 0)
+	count := durabletest.CountSerialSyncs(t, directory, func(t *testing.T, stopCounting func()) {
+		s, restored := openSpool(directory)
+		stopCounting()
+		if err := s.Close(); err != nil || len(restored) != 25 || !slices.IsSorted(restored) {
+			t.Errorf("restored %v with error %v, expected 25 envelopes in order", restored, err)
+		}
+	})
+	if count != 2 {
+		t.Errorf("the start waited for %d syncs in series, expected the 2 of the new segment", count)
+	}
 }
 
 func TestLargeSpoolIsRestoredInBoundedMemory(t *testing.T) {
