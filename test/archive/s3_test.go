@@ -235,23 +235,9 @@ func (c *s3Cluster) checkScatteredCalls(t testing.TB) {
 	for number, err := range callConcurrently(t, "retries", 600_000, retryRequest) {
 		t.Errorf("the retry of request %d has error %v", number, err)
 	}
-	// A party waits 1 s for the messages, and the lookups take 4 s of CPU time. So a busy machine causes
-	// a timeout. TestScatteredMessagesAreFetchedConcurrently has that limit in virtual time.
 	for number, err := range callConcurrently(t, "lookups", 700_000, lookUpRequest) {
-		if code := client.AsError(err).Code; c.checksLatency || code != client.CodeUnavailable {
-			t.Errorf("the lookup of request %d has error %v", number, err)
-			continue
-		}
-		cluster.WaitUntil(t, fmt.Sprint("the receipt of request ", number), func() error { return lookUpRequest(number) })
+		t.Errorf("the lookup of request %d has error %v", number, err)
 	}
-	// A repeated lookup may find its data cached. So one first lookup must succeed too, without concurrent ones.
-	var err error
-	for i := range uint64(scatteredCount) {
-		if err = lookUpRequest(800_000 + i*stride); err == nil {
-			return
-		}
-	}
-	t.Errorf("the first lookups of %d further requests have all failed, the last with error %v", scatteredCount, err)
 }
 
 // checkSlowBucket gives the bucket the latency of a provider's.

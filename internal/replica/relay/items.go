@@ -17,7 +17,7 @@ import (
 
 const (
 	// messageFetchTimeout bounds the wait of one job for archived messages. The coordinator then asks again.
-	// The peers' reads of their archives continue meanwhile, and they keep the results for a later job.
+	// The reads of the store and of its peers continue meanwhile, and they keep the results for a later job.
 	// It is below the time after which a coordinator suspects the party.
 	messageFetchTimeout = health.ResponseTimeout / 2
 	messagesPerFetch    = 256

@@ -51,3 +51,72 @@ func TestScatteredMessagesAreFetchedConcurrently(t *testing.T) {
 		}
 	})
 }
+
+// A message takes two reads in series, which exceed a job's second. The jobs of one call repeat the read for 9 s.
+func TestRepeatedFetchContinuesTheReadsOfAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	const readDelay, jobTimeout, maxJobCount = 600 * time.Millisecond, time.Second, 4
+	chain := getAgedChain()
+	synctest.Test(t, func(t *testing.T) {
+		s := newAgedStore(t, chain)
+		s.options.Archive.Bucket = slowBucket{s.bucket, readDelay}
+		s.reopen(nil)
+		missing := []uint64{1, 2000, 4000, 8000}
+		for jobCount := 0; len(missing) > 0; jobCount++ {
+			if jobCount == maxJobCount {
+				t.Fatalf("the entries %v have no opening after %d jobs", missing, jobCount)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), jobTimeout)
+			openings, isPending := s.FetchOpenings(ctx, missing)
+			cancel()
+			var remaining []uint64
+			for i, index := range missing {
+				if expected := chain.records[index].Attachment; openings[i] == nil && isPending {
+					remaining = append(remaining, index)
+				} else if !bytes.Equal(openings[i], expected) {
+					t.Fatalf("entry %d has the opening %q, expected %q", index, openings[i], expected)
+				}
+			}
+			missing = remaining
+			// The read of the last job ends during this pause.
+			time.Sleep(jobTimeout / 2)
+		}
+		if count := len(s.openingFetches.byIndex); count > 0 {
+			t.Errorf("the store retains %d collected messages", count)
+		}
+	})
+}
+
+func TestAbandonedFetchesAreBounded(t *testing.T) {
+	t.Parallel()
+	const batchSize = 128
+	chain := getAgedChain()
+	synctest.Test(t, func(t *testing.T) {
+		s := newAgedStore(t, chain)
+		s.reopen(nil)
+		s.bucket.setFault(hangsFault)
+		indexes := make([]uint64, batchSize)
+		for first := uint64(1); first < 2*maxSharedOpeningFetches; first += batchSize {
+			for i := range indexes {
+				indexes[i] = first + uint64(i)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+			if _, isPending := s.FetchOpenings(ctx, indexes); !isPending {
+				t.Error("isPending is false while the bucket hangs")
+			}
+			cancel()
+		}
+		requireCounts := func(expectedFetchCount, expectedPermitCount int) {
+			t.Helper()
+			synctest.Wait()
+			s.openingFetches.mutex.Lock()
+			defer s.openingFetches.mutex.Unlock()
+			if fetchCount, permitCount := len(s.openingFetches.byIndex), len(s.permits[ReachIntake]); fetchCount != expectedFetchCount || permitCount != expectedPermitCount {
+				t.Errorf("%d fetches hold %d permits, expected %d and %d", fetchCount, permitCount, expectedFetchCount, expectedPermitCount)
+			}
+		}
+		requireCounts(maxSharedOpeningFetches, reachRules[ReachIntake].permitCount)
+		time.Sleep(openingFetchLifetime)
+		requireCounts(0, 0)
+	})
+}

@@ -1,14 +1,11 @@
 package storage
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 
-	"github.com/purlane/custody/internal/replica/storage/bucket"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -73,29 +70,6 @@ func (r *Reader) ReadRecords(indexes []uint64) ([]Record, error) {
 		}
 	}
 	return records, nil
-}
-
-// FetchOpenings returns the salt and message of each request at indexes, or nil for one that no source supplies before ctx ends.
-// isPending is true if a source was slow or failing, so that a later call may get more.
-func (s *Store) FetchOpenings(ctx context.Context, indexes []uint64) (openings [][]byte, isPending bool) {
-	openings, workerCount := make([][]byte, len(indexes)), min(len(indexes), reachRules[ReachIntake].permitCount)
-	var workers sync.WaitGroup
-	var isInconclusive atomic.Bool
-	for worker := range workerCount {
-		workers.Go(func() {
-			// Neighbours often share their block, so one reader takes them all.
-			reader := s.NewReader(ctx, ReachIntake)
-			for i := worker * len(indexes) / workerCount; i < (worker+1)*len(indexes)/workerCount && ctx.Err() == nil; i++ {
-				if records, err := reader.ReadRecords(indexes[i : i+1]); err == nil {
-					openings[i] = bytes.Clone(records[0].Attachment) // The copy lets the block be freed.
-				} else if errors.Is(err, bucket.ErrInconclusive) {
-					isInconclusive.Store(true)
-				}
-			}
-		})
-	}
-	workers.Wait()
-	return openings, isInconclusive.Load() || ctx.Err() != nil
 }
 
 // readOpening returns the salt and message of a request.

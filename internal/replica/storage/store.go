@@ -55,6 +55,7 @@ type Store struct {
 	lock     io.Closer
 	// checkpointMutex serializes SaveCheckpoint, whose calls share one temporary file.
 	checkpointMutex sync.Mutex
+	openingFetches  openingFetches
 
 	// The remaining fields belong to the writer. pairs and leaves are the scratch space of appendEntries.
 	pairs  []idindex.Pair
