@@ -23,7 +23,7 @@ A new version of the catalog would keep the previous release from starting, and 
 So the stamps are a separate object of the archive. Each is an HMAC under the catalog's key, so the object needs no encryption, no header that names a location, and no local copy. A stale or copied stamp simply matches nothing.
 
 The previous release recorded no versions. Its verifications count once, at the first listing of an unchanged location, and become stamps. The first rule for that [trusted adopted and copied archives](bugs/replica-upgrade-trusts-unread-archive.md),
-so it now also compares the objects' change times with the start of the last scrub.
+and the second [trusted changed objects](bugs/upgrade-trusts-changed-object.md). Now only an object that the last scrub has read counts, and only if it is older than that scrub.
 
 ## Data that nobody has
 

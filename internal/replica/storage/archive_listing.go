@@ -46,16 +46,16 @@ func (a *archiver) getStampedArchiveID() [16]byte {
 	return [16]byte(digest[:])
 }
 
-// isVerifiedWithoutStamp reports whether an earlier release has read the object at the present location. Such a release set ScrubStartMS
-// when it created the catalog or began a pass, but also when it adopted a catalog, and it did not notice a copy at the same URL.
-// So the archive must have been here at that time, and the object must have been uploaded later or read by the pass.
+// isVerifiedWithoutStamp reports whether an earlier release has read the object's present version at the present location. Such a release recorded
+// only the start and the position of its last pass, and it did not notice a copy at the same URL. So the archive and the object must be older than
+// that start, and the pass must have read the object. A later upload does not count, because it cannot be told from a modification.
 func (a *archiver) isVerifiedWithoutStamp(local *localCatalog, id objectID, ownerChangedAt, changedAt time.Time) bool {
 	scrubStart := time.UnixMilli(int64(local.ScrubStartMS))
 	if local.ArchiveID != a.archiveID || ownerChangedAt.IsZero() || ownerChangedAt.After(scrubStart) {
 		return false
 	}
 	isScrubbed := id.Table < local.NextScrubbed.Table || id.Table == local.NextScrubbed.Table && id.Segment < local.NextScrubbed.Segment
-	return isScrubbed || changedAt.After(scrubStart.Add(maxBucketClockSkew))
+	return isScrubbed && changedAt.Add(maxBucketClockSkew).Before(scrubStart)
 }
 
 // compareListing takes each object of current as verified, unverified or, if it is absent, corrupt.

@@ -304,21 +304,25 @@ func (b redatedBucket) ListObjects(ctx context.Context, visit func(name string, 
 func TestVerificationsOfEarlierReleaseCountAtUnchangedLocation(t *testing.T) {
 	t.Parallel()
 	original := newAgedStore(t, getAgedChain())
+	finishScrub := func(local *localCatalog) { local.NextScrubbed = objectID{tableIDLists, 2} }
 	for name, test := range map[string]struct {
 		// The ages are relative to ScrubStartMS, and negative for a later change.
 		ownerAge, objectAge time.Duration
 		edit                func(local *localCatalog)
 		isRead              bool
 	}{
-		"uploaded":                       {time.Second, -time.Hour, func(*localCatalog) {}, false},
-		"scrubbed":                       {time.Hour, time.Minute, func(local *localCatalog) { local.NextScrubbed = objectID{tableIDLists, 2} }, false},
-		"another location":               {time.Second, -time.Hour, func(local *localCatalog) { local.ArchiveID[0]++ }, true},
-		"scrub is due":                   {time.Second, -time.Hour, func(local *localCatalog) { local.ScrubStartMS = 0 }, true},
-		"scrub is running":               {time.Hour, time.Minute, func(local *localCatalog) { local.IsScrubbing = true }, true},
-		"adopted":                        {time.Hour, time.Minute, func(*localCatalog) {}, true},
-		"adopted with a skewed clock":    {time.Hour, -time.Minute, func(*localCatalog) {}, true},
-		"copied to the same URL":         {-time.Hour, -time.Hour, func(*localCatalog) {}, true},
-		"scrubbed, and then copied here": {-time.Hour, -time.Hour, func(local *localCatalog) { local.NextScrubbed = objectID{tableIDLists, 2} }, true},
+		"scrubbed":                                       {2 * time.Hour, time.Hour, finishScrub, false},
+		"uploaded or changed after the adoption":         {time.Second, -time.Hour, func(*localCatalog) {}, true},
+		"scrubbed, and then changed":                     {2 * time.Hour, -time.Hour, finishScrub, true},
+		"scrubbed, and then changed with a skewed clock": {2 * time.Hour, time.Minute, finishScrub, true},
+		"another location":                               {2 * time.Hour, time.Hour, func(local *localCatalog) { finishScrub(local); local.ArchiveID[0]++ }, true},
+		"scrub is due":                                   {2 * time.Hour, time.Hour, func(local *localCatalog) { finishScrub(local); local.ScrubStartMS = 0 }, true},
+		"scrub is running":                               {2 * time.Hour, time.Hour, func(local *localCatalog) { local.IsScrubbing = true }, true},
+		"adopted":                                        {2 * time.Hour, time.Hour, func(*localCatalog) {}, true},
+		"adopted with a skewed clock":                    {time.Hour, -time.Minute, func(*localCatalog) {}, true},
+		"copied to the same URL":                         {-time.Hour, -time.Hour, func(*localCatalog) {}, true},
+		"scrubbed, and then owner copied here":           {-time.Hour, time.Hour, finishScrub, true},
+		"scrubbed, and then copied here":                 {-time.Hour, -time.Hour, finishScrub, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, scrubStart := original.copyStore(t), time.Now()
