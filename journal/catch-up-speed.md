@@ -83,6 +83,37 @@ The prefetch of the requests in the serial stage gained nothing that I could sep
 **What remains.** The profile is flat. Decoding takes 1.7 µs a payout, checking 1.4, the ID index 1.2 and the collector 0.5. The serial stage waits mostly for cache misses in the key table, and 0.16 µs for the write of the block.
 I did not move that write into a stage of its own, because the chain must store no block after the end of an epoch, which only applying reveals.
 
+## A further attempt at the rate, which gained nothing
+
+A party still needs 4 to 8 s at 100,000 payouts/s. I ran `BenchmarkCatchUp -failed 2 -derived-keys 1000000` with an MTU of 60,000, so no server limited its rate.
+**The party, its servers and the emulator shared five cores of a host whose load average was 100 to 210.** No live load ran, and eight free cores were not available.
+
+| Suspect | Measured, for 1.5 million payouts | Is it the limit? |
+|---|---|---|
+| the window and the link | 53,000 entries are applied in the first 0.43 s. From 0.9 s on, the fetched bytes are a full lookahead ahead of the chain. | Only at the start. |
+| fsyncs | In an execution trace, neither stage of the chain waits for one. A snapshot stops the serial stage for 0.11 s of 4. | No. |
+| signatures | 0.3 to 0.4 s of CPU time, on several cores | No. |
+| all CPU time | 12.6 to 14.0 s. Decoding takes 2.5 to 3.0, checking the messages and finding the keys 1.8, hashing 1.8, the ID index 1.5, and the serial stage 1.5 to 1.9. | Yes on these cores, of which the party got three. The serial stage waited for input for 1.5 s of 4. |
+| the serial stage | 1.0 to 1.3 µs a payout. The key table's cache misses are a quarter of it, the entries' copies and their index a quarter, and the block's write a ninth. | Yes with more cores. |
+
+The builds alternated. The second series ran five minutes after the first.
+
+| Build | Catch-up, s | CPU time of the serial stage, s |
+|---|---|---|
+| unchanged | 4.33, 4.70, 4.36 | 1.59, 1.75, 1.52 |
+| A key's record is prefetched only for its first payout, and the memtable's slots in a loop of their own. | 4.33, 4.59, 5.26 | 1.70, 1.98, 1.71 |
+| That, and another goroutine writes a block while it is applied. | 4.43, 4.71, 6.33 | 1.32, 1.57, 1.49 |
+| unchanged | 4.35, 4.04, 4.65 | 1.78, 1.80, 1.88 |
+| All cores but one prepare ranges, instead of all but three. | 4.26, 4.33, 4.34 | 1.86, 1.91, 1.88 |
+
+The concurrent write needs no new stage, because only the previous block decides whether a block may be stored. It takes about 0.3 s from the serial stage, but that stage must then wait for a goroutine to get a core.
+To remove the competition, I also ran `BenchmarkChain` with all envelopes prepared in advance. Blocks of 175 payouts took 1.34, 1.14 and 1.07 µs a payout without it, and 1.09, 1.36 and 1.84 with it. Blocks of 2,048 took 0.94, 0.93 and 1.47, and 1.17, 0.94 and 0.86.
+**None of these changes is kept,** since none is better in all runs. A gain of a tenth would be within this host's noise.
+
+**What stands in the way.** A party that applies R payouts a second needs 1,500,000 / (R - 100,000) s, because the load continues. The serial stage allows about 850,000, which gives 2.0 s after a start of 0.4 s.
+A catch-up of 4 to 8 s means 290,000 to 480,000, which is what 2.5 to 4.3 cores supply at 9 µs a payout. No function has over a tenth of that time except the decoding of the frames, whose format is fixed.
+Halving it therefore needs more CPU time or another format. A serial stage that is divided by key would change how the limits of a submitter and the order of entries are decided.
+
 ## Stale work
 
 After a pause of 15 s with 200 clients, a replica had 432 connections in its backlog. About half of their dialers had left, and the closed sockets of the pair held 6 to 8 MB of requests and votes.

@@ -119,7 +119,7 @@ Linux reuses an ID after 32,768 processes there. That test now uses process hand
 | `TestWindowFillsTheLinkWithABoundedQueue`, `TestDerivedKeysBesideLiars` | Both have their earlier assertions, and the product is fixed. |
 | the two expected failures that passed either way | The evening's bug is fixed. The other is an ordinary test of the history, and its bug has a test that shows it on any host. |
 | starved hosts, which were allowed 4 s | An expected failure requires 2 s. |
-| `TestOldDataInS3` | It no longer accepts `archived`. It still repeats a lookup that was `unavailable` after 9 s. |
+| `TestOldDataInS3` | It again requires that all 100 first lookups succeed, and the product is [fixed](bugs/archive-lookups-discard-their-reads.md). |
 | `stalled-leader-disks`, and the limits of wall-clock time | Unchanged. The simulation requires the new leader beside fsyncs of 3 s, and the benchmarks have the limits. |
 | `TestLoadOfSeveralClientsBelowCapacityIsServedOnASlowCluster` | **Not restored.** With 30 clients, the limit of `9c60989` for the start is missed by 10 and 160 ms. The test is identical to that of `de5420b3`. |
 | the fixed seed of two property tests | Unchanged, because one requires that a certain case is drawn. |

@@ -49,5 +49,8 @@ At 100,000 payouts/s on 1 Gbit/s, a pair now catches up from a pause of 15 s in 
 **A later attempt** [shortened the start of a catch-up](../catch-up-speed.md) by about 0.3 s. On seven busy cores, the stall after a pause of 15 s fell from 1.7 to 2.3 s to 1.4 to 1.6 s. That is still 0.44 to 0.65 s above the floor,
 and most of the excess now follows the transfer: a term change, a first block and the signing of the backlog.
 
+**A third attempt** [profiled the catch-up of 1.5 million payouts](../catch-up-speed.md#a-further-attempt-at-the-rate-which-gained-nothing). It takes 9 µs of CPU time a payout, of which 1.1 are serial, and waits neither for fsyncs nor for the window.
+Four changes left it at 4.3 to 4.7 s on five busy cores or made it slower, and none is kept.
+
 **Test.** `TestLongAbsenceOnLimitedLinksKeepsPromisedLatency` shows the floor on any host: two runs stalled for 6.4 and 6.6 s after 16 s on 12 Mbit/s. A second expected failure ran `random-pairs` at 1,000 payouts/s, where the bug can show only on a slow host: one run on two cores had a worst window of 823 ms. It passed either way, so it is now `TestChangingPairsKeepTheHistoryCorrect`, with the same assertions. `BenchmarkFaults` runs 12,000/s, and requires the return bound at each step.
 The test once required 2 s of a pair that had missed 3.2 MB on 12 Mbit/s, which that link cannot carry. That scenario now tests [the speed of the catch-up](slow-link-catch-up.md).
