@@ -111,8 +111,8 @@ To remove the competition, I also ran `BenchmarkChain` with all envelopes prepar
 **None of these changes is kept,** since none is better in all runs. A gain of a tenth would be within this host's noise.
 
 **What stands in the way.** A party that applies R payouts a second needs 1,500,000 / (R - 100,000) s, because the load continues. The serial stage allows about 850,000, which gives 2.0 s after a start of 0.4 s.
-A catch-up of 4 to 8 s means 290,000 to 480,000, which is what 2.5 to 4.3 cores supply at 9 µs a payout. No function has over a tenth of that time except the decoding of the frames, whose format is fixed.
-Halving it therefore needs more CPU time or another format. A serial stage that is divided by key would change how the limits of a submitter and the order of entries are decided.
+A catch-up of 4 to 8 s means 290,000 to 480,000, which is what 2.5 to 4.3 cores supply at 9 µs a payout. The largest part of that time, the decoding of the frames, is only a fifth.
+So no single change can halve it. I could not measure how much the 400 clients and the live load add.
 
 ## Stale work
 
