@@ -53,10 +53,11 @@ An envelope still costs the parties about 3.6 ms at the margin, from 2,254 to 4,
 
 ## One session of the log key for each checkpoint
 
-I did not build this. On one machine the log key took 37% of the signers' time for envelopes of three payouts, or 0.7 ms an envelope. With its five jobs in the relays, that is at most a fifth of an envelope's cost.
-It would need a coordinator among the parties and a further network delay or a second protocol, and one staller would delay every client.
+On one machine the log key took 37% of the signers' time for envelopes of three payouts, or 0.7 ms an envelope. With its five jobs in the relays, that is at most a fifth of an envelope's cost.
+A [later prototype](shared-log-signature.md), in which one party coordinates a session for each checkpoint, confirmed that estimate at 12,000/s. Its further network delay cancelled the gain: at 100,000/s the p50 was 262, 223 and 306 ms,
+against 259, 226 and 303 without it. It was removed.
 
-Most of that time is the fixed cost of arithmetic on one point, so the signer now does it for several jobs at once instead. Each session keeps its own nonces and binding factor. The jobs for one checkpoint collect while one worker signs the first,
+Most of the log key's time is the fixed cost of arithmetic on one point, so the signer now does it for several jobs at once instead. Each session keeps its own nonces and binding factor. The jobs for one checkpoint collect while one worker signs the first,
 and small jobs of payouts wait for up to 8 ms, or for their evidence. `BenchmarkSmallPackages` gives these µs for one job, with AVX-512 on a busy machine.
 
 | Job | Alone | Among 4 | Among 16 |

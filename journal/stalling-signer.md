@@ -36,7 +36,7 @@ A staller that paused for 1.5 s of every 3 s was also trusted anew each time, be
 ## One set of five
 
 The first sessions of an envelope's tasks now share five parties, where they had covered all seven. The set still changes with each envelope, by load, so the parties' work stays even and all their pools are used.
-I did not measure its gain alone: the differences between runs of one build were ten times the 3% of the [related trial](where-the-time-goes.md#avoiding-a-party-whose-outcomes-lag). Silence is now checked every 25 ms, whatever the interval of the pings is.
+[Measured alone](shared-log-signature.md#what-each-change-gains) later, it showed no gain beyond the hosts' noise, as the 3% of the [related trial](where-the-time-goes.md#avoiding-a-party-whose-outcomes-lag) had suggested. Silence is now checked every 25 ms, whatever the interval of the pings is.
 
 ## When to refuse
 
