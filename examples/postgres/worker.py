@@ -51,8 +51,8 @@ def store_answers(connection: psycopg.Connection[TupleRow], futures: dict[str, F
             updates.append((json.dumps(futures.pop(request_id).result()), None, request_id))
         except CustodyError as error:
             print(f"{request_id}: {error}", file=sys.stderr)
-            # A wrong token says nothing about the row.
-            if not error.is_retryable and error.code != "unauthenticated":
+            # A wrong token or URL says nothing about the row.
+            if not error.is_retryable and error.code not in ("unauthenticated", "unknown_route", "method_not_allowed"):
                 updates.append((None, str(error), request_id))
     with connection.cursor() as cursor:
         cursor.executemany("UPDATE payouts SET receipt = %s, refusal = %s WHERE request_id = %s AND receipt IS NULL", updates)

@@ -11,7 +11,7 @@ and was signed with that receipt in `replaced`, which no bank accepts.
 
 **Fix.** A withheld receipt serves as a first payout only if it is valid under `--policy`. The refusal names that option.
 
-**Left as it is.** Such a receipt still withholds an equal row of another cluster's run. That run names the row and sends nothing for it, which is the safe direction.
+We first left it that such a receipt withholds an equal row of another cluster's run. A tester [showed that to be a bug too](foreign-withheld-receipt-skips-row.md).
 
 **Cost.** This case needs `--policy`.
 

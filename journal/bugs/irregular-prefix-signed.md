@@ -5,6 +5,7 @@ Status: open. Rank 2.
 **Found by** models that tested the check for missing values on the real programs. `de5420b3` signed every bare prefix.
 
 **How it shows.** A backend formats `AirBnbPayOut-{number}` without the number. The ID is signed, and a later debt with equal fields counts as its retry, and is never paid.
+A later tester got `payout-Jan2027-`, `Rent-May27-` and `payoutV2-` signed, whose short word before a digit counts as irregular too.
 
 **Cause.** Irregular letter case is what excuses a random ID that ends in a separator.
 

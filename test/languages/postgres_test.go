@@ -169,6 +169,9 @@ func TestPostgresExampleAnswersRowsBehindUnavailableOnes(t *testing.T) {
 	const insertion = "INSERT INTO payouts (request_id, key_id, amount, beneficiary, account, reference) SELECT '%s-' || n, 'key-0', 1, 'Ann', '', '%s' FROM generate_series(1, %d) n"
 	table.runQuery(t, fmt.Sprintf(insertion, "a", "unavailable", 600))
 	table.runQuery(t, fmt.Sprintf(insertion, "b", "limit_exceeded", 100))
+	// These codes show a wrong --gateway, which concerns no row.
+	table.runQuery(t, fmt.Sprintf(insertion, "a-route", "unknown_route", 1))
+	table.runQuery(t, fmt.Sprintf(insertion, "a-method", "method_not_allowed", 1))
 	table.runQuery(t, fmt.Sprintf(insertion, "late", "limit_exceeded", 1))
 	tokenPath, policyPath := filepath.Join(directory, "token"), filepath.Join(directory, "policy.txt")
 	assert.RequireNoError(t, os.WriteFile(tokenPath, []byte("token"), 0o600))

@@ -45,7 +45,7 @@ func checkValues(t *testing.T, field string, objected, permitted []string, setti
 
 func TestMissingValueIsNoIDBankOrPayee(t *testing.T) {
 	checkValues(t, "request_id",
-		[]string{"False", "false", "None", "payout-None", "INV/False/1", "po_undefined", "po-<nil>", "po-[object Object]", "po-NaN", "payout-NaN", "rent-2027-NaT", "payoutundefined", "INVOICEnull", "2027-", "m42-payout-", "PayOut-", "eBay-", "eBayPayOut-", "eBayPayOut-42-", "myPayRunID_", "SEPAPayOut2027-", "payOutToVendor-", "eBayPayment-", "iOSPayOut-", "eBayPayOut-NaN", "payout-", "po:", "po-" + nilUUID, "000"},
+		[]string{"False", "false", "None", "payout-None", "INV/False/1", "po_undefined", "po-<nil>", "po-[object Object]", "payout-[object Promise]", "po-[object Uint8Array]", "po-NaN", "payout-NaN", "rent-2027-NaT", "payoutundefined", "INVOICEnull", "2027-", "m42-payout-", "PayOut-", "eBay-", "eBayPayOut-", "eBayPayOut-42-", "myPayRunID_", "SEPAPayOut2027-", "payOutToVendor-", "eBayPayment-", "iOSPayOut-", "eBayPayOut-NaN", "payout-", "po:", "po-" + nilUUID, "000"},
 		[]string{"payout-1", "falsetto-7", "nan-bakery-1", "1.5", "total", "PPBqWA9-", "kXq_Zr-bTwYhLpAaRnQvE-", "0f8fad5b-d9cb-469f-a165-70867728950e"})
 	for _, field := range []string{"beneficiary", "executing_bank", "debtor_name", "beneficiary_ultimate_name", "debtor_ultimate_name"} {
 		checkValues(t, field,
@@ -113,7 +113,7 @@ func TestPrefixAfterAColonIsNoID(t *testing.T) {
 
 func TestPrefixWithIrregularLetterCaseIsNoID(t *testing.T) {
 	suite.ExpectFailure(t, suite.KnownBug{Name: "irregular-prefix-signed"}, func() error {
-		for _, id := range []string{"AirBnbPayOut-", "MonthlyVendorPayoutEUR-"} {
+		for _, id := range []string{"AirBnbPayOut-", "MonthlyVendorPayoutEUR-", "payout-Jan2027-", "payoutV2-"} {
 			if CheckMissingID(id) == nil {
 				return fmt.Errorf("the ID %q has no objection", id)
 			}

@@ -33,7 +33,7 @@ var (
 	reformattedSyntax = compileLazily(`^\d+[.,]0*$|\d{3}\.0$|^\d{1,3}([,.' ]\d{2,3})*[,.' ]\d{3}([.,]\d+)?$|^\$ ?\d[\d,.]*$|^\d[\d,.]*%$|^\d+([.,]\d+)?[Ee][+-]\d\d?$|` +
 		`(^|[_ -])\d+\.0($|[_ -])|\d[.,]\d+[Ee]\+\d+|\b\d[Ee]\+\d\d\b|^(\d\d?-[A-Za-z]{3}(-\d\d)?|(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)-\d\d|[\d./-]+ 0?0:00(:00)?)$`)
 	// missingPartSyntax matches a marker of a missing value between the other parts of an ID.
-	missingPartSyntax = compileLazily(`(^|[^\pL\d])([Nn]ull|NULL|[Nn]one|NONE|false|False|FALSE|(?i:undefined|notprovided))($|[^\pL\d])|<NA>|\\N\b|\[object Object\]|\(blank\)|#[¡¿]?[\p{Lu}/0_]+[!?]|#N/A|\bErr:\d{3}`)
+	missingPartSyntax = compileLazily(`(^|[^\pL\d])([Nn]ull|NULL|[Nn]one|NONE|false|False|FALSE|(?i:undefined|notprovided))($|[^\pL\d])|<NA>|\\N\b|\[object \w+\]|\(blank\)|#[¡¿]?[\p{Lu}/0_]+[!?]|#N/A|\bErr:\d{3}`)
 	// shortMarkerSyntax matches the markers that random text has too often. A word after one makes it a name, such as nan-bakery.
 	shortMarkerSyntax = compileLazily(`(^|[^\pL\d])((nan|nil)($|[^\pL\d_ -]|[_ -]([^a-z]|[a-z]{0,3}($|[^a-z])))|(NaN|NaT)($|[^\pL\d])|NAN$)|[a-z\d](None|NULL)$|[A-Za-z\d](null|undefined)$`)
 	// base64Syntax matches at least 60 bits in either alphabet.

@@ -128,23 +128,28 @@ func (f *receiptFile) checkLog(ctx context.Context, options *Options) error {
 	if f.firstOld == nil {
 		return nil
 	}
-	current, err := options.Signer.GetReceipt(ctx, f.firstOld.RequestID)
+	return f.checkReceiptLog(ctx, options, f.firstOld)
+}
+
+// checkReceiptLog is checkLog for the file whose first receipt is saved.
+func (f *receiptFile) checkReceiptLog(ctx context.Context, options *Options, saved *receipt.Receipt) error {
+	current, err := options.Signer.GetReceipt(ctx, saved.RequestID)
 	switch problem := client.AsError(err); {
-	case err == nil && getOrigin(current) == getOrigin(f.firstOld) && !hasOtherPublicKey(f.firstOld, current):
+	case err == nil && getOrigin(current) == getOrigin(saved) && !hasOtherPublicKey(saved, current):
 		return nil
 	case err != nil && (problem.Code == client.CodeForbidden || problem.Code == client.CodeArchived):
 		if f.verifier == nil {
-			return fmt.Errorf("set --policy to verify its receipts, since the lookup of request_id %q is %w", f.firstOld.RequestID, err)
+			return fmt.Errorf("set --policy to verify its receipts, since the lookup of request_id %q is %w", saved.RequestID, err)
 		}
-		return f.checkPolicies(ctx, options)
+		return f.checkPolicies(ctx, options, saved)
 	case err != nil && problem.Code != client.CodeNotFound && problem.Code != client.CodeCancelled:
-		return fmt.Errorf("look up request_id %q of its first receipt: %w", f.firstOld.RequestID, err)
+		return fmt.Errorf("look up request_id %q of its first receipt: %w", saved.RequestID, err)
 	}
-	return f.newOtherLogError()
+	return newOtherLogError(saved)
 }
 
-func (f *receiptFile) newOtherLogError() error {
-	return fmt.Errorf("it holds receipts of the log %q, but the gateway serves another log; check --gateway", getOrigin(f.firstOld))
+func newOtherLogError(saved *receipt.Receipt) error {
+	return fmt.Errorf("it holds receipts of the log %q, but the gateway serves another log; check --gateway", getOrigin(saved))
 }
 
 // hasOtherPublicKey tells apart two logs with one origin. It is false if old is damaged.
@@ -154,18 +159,18 @@ func hasOtherPublicKey(old, current *receipt.Receipt) bool {
 	return cmp.Or(oldErr, currentErr) == nil && oldEntry.PublicKey != currentEntry.PublicKey && receipt.VerifySignatures([]*receipt.Receipt{old})[0] == nil
 }
 
-// checkPolicies identifies the log without a lookup: the first old receipt must be valid under
+// checkPolicies identifies the log without a lookup: saved must be valid under
 // the user's policy, and must have the origin of the gateway's.
-func (f *receiptFile) checkPolicies(ctx context.Context, options *Options) error {
-	if err := f.verifier.Verify(f.firstOld); err != nil {
-		return fmt.Errorf("its first receipt, of the log %q, is damaged or belongs to another log than --policy: %w", getOrigin(f.firstOld), err)
+func (f *receiptFile) checkPolicies(ctx context.Context, options *Options, saved *receipt.Receipt) error {
+	if err := f.verifier.Verify(saved); err != nil {
+		return fmt.Errorf("its first receipt, of the log %q, is damaged or belongs to another log than --policy: %w", getOrigin(saved), err)
 	}
 	if options.FetchGatewayPolicy == nil {
 		return nil
 	}
 	policy, err := options.FetchGatewayPolicy(ctx)
-	if err == nil && policy.Log.Name != getOrigin(f.firstOld) {
-		return f.newOtherLogError()
+	if err == nil && policy.Log.Name != getOrigin(saved) {
+		return newOtherLogError(saved)
 	}
 	return err
 }

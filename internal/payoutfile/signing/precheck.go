@@ -147,7 +147,7 @@ func (r *signingRun) findFirstPayout(ctx context.Context, requestID string) (*re
 	}
 	saved, err := r.output.findOldReceipt(requestID)
 	if withheld := r.withheld[requestID]; err == nil && saved == nil && withheld != nil {
-		// checkLog covers only the output. Any other output of its directory, which may be of a test cluster, can have withheld this receipt.
+		// checkWithheldLogs covers this receipt only if it has a row.
 		if r.options.Verifier == nil {
 			return nil, fmt.Errorf("%w; set --policy to verify the withheld receipt of that payout", lookupErr)
 		}

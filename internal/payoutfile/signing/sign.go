@@ -111,6 +111,9 @@ func SignFile(ctx context.Context, options Options) (*Result, error) {
 	if err := retryCall(ctx, options.RetryTimeout, func() error { return output.checkLog(ctx, &options) }); err != nil {
 		return nil, errors.Join(fmt.Errorf("this run sent no row, and %s is unchanged: %w", pending.path, err), refusal)
 	}
+	if err := output.checkWithheldLogs(ctx, &options, withheld); err != nil {
+		return nil, errors.Join(fmt.Errorf("this run sent no row: %w", err), refusal)
+	}
 
 	run := &signingRun{options: &options, output: output, withheld: withheld, rowCount: summary.RowCount, isLookupOnly: summary.Objections != nil,
 		progress: rate.Sometimes{Interval: progressInterval}, submitterIDs: map[string]bool{}}

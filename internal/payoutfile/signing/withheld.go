@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -12,6 +13,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/payoutfile"
@@ -36,9 +39,13 @@ func getWithheldPath(outputPath, requestID string) string {
 // interpret, since that may withhold any row.
 func loadWithheldReceipts(outputPath string) (map[string]*receipt.Receipt, error) {
 	directory := getWithheldDirectory(outputPath)
+	// ReadDir gives the same error for a link whose target is absent, as on a volume that is not mounted.
+	if _, err := os.Lstat(directory); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
 	files, err := os.ReadDir(directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	if err != nil {
+		return nil, fmt.Errorf("it is unknown which receipts are withheld: %w", err)
 	}
 	receipts := map[string]*receipt.Receipt{}
 	for _, file := range files {
@@ -61,10 +68,30 @@ func loadWithheldReceipts(outputPath string) (map[string]*receipt.Receipt, error
 	return receipts, nil
 }
 
+// checkWithheldLogs applies checkReceiptLog to each of withheld whose request ID has a row. Any other output of
+// the directory, which may be of a test cluster, can have withheld it.
+func (f *receiptFile) checkWithheldLogs(ctx context.Context, options *Options, withheld map[string]*receipt.Receipt) error {
+	lookups, ctx := errgroup.WithContext(ctx)
+	lookups.SetLimit(maxBatchLookups)
+	for requestID, saved := range withheld {
+		lookups.Go(func() error {
+			row, err := f.rows.FindRow(requestID)
+			if err != nil || row == nil {
+				return err
+			}
+			if err := retryCall(ctx, options.RetryTimeout, func() error { return f.checkReceiptLog(ctx, options, saved) }); err != nil {
+				return fmt.Errorf("check %s, which withholds request_id %q in every output of that directory: %w", getWithheldPath(f.pending.path, requestID), requestID, err)
+			}
+			return nil
+		})
+	}
+	return lookups.Wait()
+}
+
 // WithholdReceipt moves the receipt of requestID from the file at outputPath to the file that it
 // returns. Repeating it changes nothing, or completes an interrupted call.
 func WithholdReceipt(outputPath, requestID string, warnings io.Writer) (withheldPath string, err error) {
-	err = rewriteOutput(outputPath, requestID, warnings, func(output *pendingOutput, removedLine []byte) error {
+	err = rewriteOutput(outputPath, requestID, warnings, func(output *pendingOutput, removedLine []byte, _ string) error {
 		withheldPath = getWithheldPath(output.path, requestID)
 		if _, err := os.Stat(withheldPath); !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -96,13 +123,20 @@ func saveWithheldReceipt(path string, line []byte) error {
 // ReleaseReceipt reverses WithholdReceipt. The receipt becomes the last line of the output.
 func ReleaseReceipt(outputPath, requestID string, warnings io.Writer) error {
 	var withheldPath string
-	if err := rewriteOutput(outputPath, requestID, warnings, func(output *pendingOutput, _ []byte) error {
+	if err := rewriteOutput(outputPath, requestID, warnings, func(output *pendingOutput, _ []byte, origin string) error {
 		withheldPath = getWithheldPath(output.path, requestID)
 		line, err := os.ReadFile(withheldPath)
 		if errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("request_id %q is not withheld in %s", requestID, filepath.Dir(withheldPath))
 		} else if err != nil {
 			return err
+		}
+		var released receipt.Receipt
+		if err := released.UnmarshalJSON(line); err != nil {
+			return fmt.Errorf("%s is no receipt: %w", withheldPath, err)
+		}
+		if origin != "" && getOrigin(&released) != origin {
+			return fmt.Errorf("%s is a receipt of %q, which is another log than %q of %s", withheldPath, getOrigin(&released), origin, outputPath)
 		}
 		_, err = output.Write(line)
 		return err
@@ -113,8 +147,8 @@ func ReleaseReceipt(outputPath, requestID string, warnings io.Writer) error {
 }
 
 // rewriteOutput copies the output without the lines of requestID, calls prepare with the
-// first of those or with nil, and then replaces the output.
-func rewriteOutput(outputPath, requestID string, warnings io.Writer, prepare func(output *pendingOutput, removedLine []byte) error) error {
+// first of those or with nil, and then replaces the output. origin is the log of the first receipt, or is empty.
+func rewriteOutput(outputPath, requestID string, warnings io.Writer, prepare func(output *pendingOutput, removedLine []byte, origin string) error) error {
 	pending, err := createPendingOutput(outputPath, "")
 	if err != nil {
 		return err
@@ -129,32 +163,35 @@ func rewriteOutput(outputPath, requestID string, warnings io.Writer, prepare fun
 	if err != nil {
 		return err
 	}
-	removedLine, err := copyOtherReceipts(pending, old, requestID)
+	removedLine, origin, err := copyOtherReceipts(pending, old, requestID)
 	if err != nil {
 		return fmt.Errorf("%s: %w", outputPath, err)
 	}
-	if err := prepare(pending, removedLine); err != nil {
+	if err := prepare(pending, removedLine, origin); err != nil {
 		return err
 	}
 	output := receiptFile{pending: pending, old: old, oldInfo: oldInfo, isChanged: true}
 	return output.commitLines(warnings)
 }
 
-func copyOtherReceipts(output io.Writer, input io.Reader, requestID string) (removedLine []byte, err error) {
+func copyOtherReceipts(output io.Writer, input io.Reader, requestID string) (removedLine []byte, origin string, err error) {
 	reader, writer := bufio.NewReaderSize(input, payoutfile.MaxRowSize), bufio.NewWriterSize(output, oldChunkSize)
 	for number := 1; ; number++ {
 		line, err := payoutfile.ReadLine(reader, number)
 		if errors.Is(err, io.EOF) {
-			return removedLine, writer.Flush()
+			return removedLine, origin, writer.Flush()
 		} else if err != nil {
-			return nil, err
+			return nil, "", err
 		}
 		if line = bytes.TrimRight(line, " \r\n"); len(line) == 0 {
 			continue
 		}
 		var parsed receipt.Receipt
 		if err := parsed.UnmarshalJSON(line); err != nil {
-			return nil, fmt.Errorf("line %d is not a receipt: %w", number, err)
+			return nil, "", fmt.Errorf("line %d is not a receipt: %w", number, err)
+		}
+		if origin == "" {
+			origin = getOrigin(&parsed)
 		}
 		if parsed.RequestID != requestID {
 			_, _ = writer.Write(line) // Flush returns the error.

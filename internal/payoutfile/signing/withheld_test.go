@@ -120,3 +120,36 @@ func TestWithheldReceiptOfAnotherLogIsNoFirstPayout(t *testing.T) {
 		})
 	}
 }
+
+func TestLinkToAbsentWithheldReceiptsStopsTheRun(t *testing.T) {
+	f, volume := newFixture(t, 1), filepath.Join(t.TempDir(), "volume")
+	assert.RequireNoError(t, os.Mkdir(volume, 0o700))
+	assert.RequireNoError(t, os.Symlink(volume, getWithheldDirectory(f.OutputPath)))
+	assert.RequireNoError(t, f.signFile(new(mockSigner)))
+	assert.RequireValue(WithholdReceipt(f.OutputPath, "0", io.Discard))
+	assert.RequireNoError(t, f.signFile(new(mockSigner)))
+	assert.RequireNoError(t, os.Rename(volume, volume+"-unmounted"))
+	assert.CheckErrorText(t, f.signFile(new(mockSigner)), "unknown which receipts are withheld")
+	f.checkOutputIDs("")
+}
+
+func TestWithheldReceiptOfAnotherLogStandsForNoRow(t *testing.T) {
+	f := newFixture(t, 2)
+	assert.RequireNoError(t, f.signFile(&mockSigner{origin: "test"}))
+	path := assert.RequireValue(WithholdReceipt(f.OutputPath, "1", io.Discard))
+	f.OutputPath += ".production"
+	for _, signer := range []*mockSigner{{logged: map[string]client.Request{}}, {}} {
+		err := f.signFile(signer)
+		assert.CheckErrorText(t, err, "the gateway serves another log")
+		assert.CheckErrorText(t, err, path)
+		if signer.callCount > 0 {
+			t.Error("a row was sent")
+		}
+	}
+
+	// A file without that row is not affected, and its output does not take the receipt.
+	f.writeFile(f.InputPath, header+"0,key-0,1.00,EUR,A,\n")
+	assert.RequireNoError(t, f.signFile(new(mockSigner)))
+	assert.CheckErrorText(t, ReleaseReceipt(f.OutputPath, "1", io.Discard), "another log")
+	f.checkOutputIDs("0")
+}
