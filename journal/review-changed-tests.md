@@ -192,3 +192,38 @@ Reading the collector's waiters, the count of unused nonces, the load totals, th
 The packages `checkpoint`, `nonce`, `clientapi`, `credit`, `logclient`, `mempool`, `storage`, `sdk` and `bank` passed once under the race detector.
 
 A bank's run with `--allow-without-quorum` asks for absences at size 0. No party signs one for a logged ID, but a proxy can replay one that it fetched before the request. That option already accepts a receipt from a fork.
+
+## The probes, the stale envelope and the largest batch
+
+A model that wrote none of these changes planted the defects below. It also wrote the added tests, which no second model has judged.
+
+**The delayed probes in `TestWindowKeepsTheRateOnBusyHosts` (261e1969) made it weaker.** It still fails with its bug, a fixed margin of 20 ms, and with a limit of 40 ms on the hosts' delay. But the fixture now supplies the measurement that the product needs.
+
+| Case | Before this review | Now |
+|---|---|---|
+| A fetch sends no probes. | All tests of the package passed. | `TestFetchAfterAnIdleTimeProbesTheHostsDelay` fails. |
+| The hosts' delay may be 1 s. | All passed. | `TestHostDelayWidensTheWindowByAtMost80Milliseconds` fails. |
+| Only the ranges are delayed, as in the earlier test. | Untested, and the product fails it. | The earlier test is back as an expected failure, and [the bug](bugs/catch-up-window-on-busy-hosts.md) is open again. |
+
+**The lifetime of 3 s in the test of a stale envelope (61af666e) is as strict.** The earlier 8 s contradict the test of a slow clock, whose new envelope has just that lifetime.
+The test fails if no envelope becomes stale, and if the expiry is ignored. The test of the slow clock fails if the skew is ignored.
+But in both forms the envelope is stale on arrival. A product passed in which none becomes stale by waiting, and so did one that waits 12 s instead of 7. The [forty gateways](bugs/ignored-grants-stall-the-log.md) now fail with each.
+
+These tests ran on the real clock, and `TestWaitingEnvelopesOfASlowClockAreSubmitted` failed in 1 of 8 runs with the race detector on busy cores. Its envelopes are stale after 5 s.
+All eight tests of waiting envelopes now have a virtual clock, with the same assertions. `TestEnvelopeBeyondTheGrantIsSubmittedOnceAPeerHasIt` also passed if the acknowledgement was noticed only at the submission's timeout. It now allows no delay.
+
+**The release's test of the largest batch cannot return, and its successor was weaker than it had to be.** It required that 64 MiB are sent at once beside a saturated party, which is [the bug](bugs/limits-large-batches-collapse.md).
+With that behaviour, a quiet client in `TestBurstOfLargeCallsIsSignedAtCapacityAndDelaysNoQuietClient` waits for 12 and 30 s. What the test protected is the batch's duration at any capacity, and the successor checked only 5,000 requests a second.
+
+| Capacity, requests/s | Sent whole, computed | 15,000 payouts | 64 MiB |
+|--:|--:|--:|--:|
+| 2,000 | 7.83 s | 7.64 s | 250 requests are unsent after 7 s, and need a retry |
+| 2,500 | 6.29 s | 6.13 s | 6.13 s |
+| 5,000 | 3.21 s | 3.13 s | 3.17 s |
+| 12,000 | 1.41 s | 1.38 s | 1.50 s |
+| 100,000 | 0.28 s | 0.47 s | 0.66 s |
+
+`TestLargestBatchAtTheEndOfAnOverloadIsSignedAtCapacity` now has eight of these cases. Five allow no more than the whole batch's time. **Three remain weaker than the release,** by 0.1, 0.2 and 0.4 s, in which the grant grows from that of the overload.
+The test fails if large calls get half of the grant, or wait for half of it. The product is unchanged. `TestBatchSizeLimits` and the end-to-end test of the largest batch equal those of de5420b3.
+
+**The bug files** named about 60 tests that no longer exist. Half had only been renamed. Each fixed bug now names a test that exists, except three that changed only documents, one whose test is that of an alert rule, and one in the removed `store archive`.

@@ -289,18 +289,33 @@ func TestIdleClientAdmitsTheLargestBatchAfterOverload(t *testing.T) {
 	}
 }
 
-// The batch exceeds the credits of any client, so it is sent in parts. They must leave no capacity unused.
+// The batch exceeds the grant, so it is sent in parts. Up to the promised load, they must end no later than
+// a batch that is sent whole. Above it, the grant needs a few rounds to grow from that of the overload.
 func TestLargestBatchAtTheEndOfAnOverloadIsSignedAtCapacity(t *testing.T) {
-	const requestCount, capacity = 15000, 5000
-	m := newModelAfterOverload()
-	earlierCount := m.clients[0].admission.getInFlight().requestCount
-	m.isAdmittedAtOnce(load{requestCount: requestCount, byteCount: 64 << 20})
-	if m.clients[0].admission.getInFlight().requestCount == earlierCount {
-		t.Error("no part of the batch is admitted at once")
-	}
-	m.runLoad(time.Duration(earlierCount+requestCount)*time.Second/capacity+m.baseLatency, capacity)
-	if count := m.getResults(classLargeWrite).totalAnswerCount; count != requestCount {
-		t.Errorf("got %d answers, expected the whole batch", count)
+	const requestCount, payoutBytes, largestBytes = 15000, 15000 * modelPayoutSize, 64 << 20
+	for _, test := range []struct {
+		byteCount, capacity int
+		maxDelay            time.Duration
+	}{
+		{payoutBytes, 2000, 0},
+		{payoutBytes, 5000, 0},
+		{payoutBytes, 12_000, 0},
+		{payoutBytes, 100_000, 200 * time.Millisecond},
+		{largestBytes, 2500, 0},
+		{largestBytes, 5000, 0},
+		{largestBytes, 12_000, 100 * time.Millisecond},
+		{largestBytes, 100_000, 400 * time.Millisecond},
+	} {
+		m := newModelAfterOverload()
+		earlierCount := m.clients[0].admission.getInFlight().requestCount
+		m.isAdmittedAtOnce(load{requestCount: requestCount, byteCount: test.byteCount})
+		if m.clients[0].admission.getInFlight().requestCount == earlierCount {
+			t.Errorf("%+v: no part of the batch is admitted at once", test)
+		}
+		m.runLoad(time.Duration(earlierCount+requestCount)*time.Second/time.Duration(test.capacity)+m.baseLatency+test.maxDelay, test.capacity)
+		if count := m.getResults(classLargeWrite).totalAnswerCount; count != requestCount {
+			t.Errorf("%+v: got %d answers, expected the whole batch", test, count)
+		}
 	}
 }
 

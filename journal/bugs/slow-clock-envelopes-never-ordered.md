@@ -15,4 +15,4 @@ It also saw that a stale envelope kept its credits and its turn, so that fresh c
 
 **Cost.** With a correct clock, the first 5 s of a wait in the sockets no longer count.
 
-**Test.** `TestWaitingEnvelopesOfASlowClockAreSubmitted` and `TestStaleEnvelopesDoNotDelayAFreshOne` failed without their rules. The older test's stale envelope now has 3 s of lifetime instead of 8, since 8 s can be a slow clock's new one.
+**Test.** `TestWaitingEnvelopesOfASlowClockAreSubmitted` and `TestStaleEnvelopesDoNotDelayAFreshOne` failed without their rules. The older test's stale envelope now has 3 s of lifetime instead of 8, since 8 s can be a slow clock's new one. [Another model checked that.](../review-changed-tests.md#the-probes-the-stale-envelope-and-the-largest-batch)

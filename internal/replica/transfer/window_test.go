@@ -1,11 +1,18 @@
 package transfer
 
 import (
+	"fmt"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/suite"
 )
 
 // simulateLink keeps the window of ranges open for duration, on a link that carries one in each
@@ -57,16 +64,81 @@ func TestWindowFillsTheLinkWithABoundedQueue(t *testing.T) {
 	}
 }
 
-// Busy hosts delay each probe and each range, whatever the window.
-func TestWindowKeepsTheRateOnBusyHosts(t *testing.T) {
+// checkRateOnBusyHosts delays each range by 80 ms, whatever the window, and the probes before them by probeDelay.
+func checkRateOnBusyHosts(t *testing.T, probeDelay time.Duration) (err error) {
 	const roundTrip, hostDelay, transferTime = 30 * time.Millisecond, 80 * time.Millisecond, 560 * time.Microsecond
-	synctest.Test(t, func(t *testing.T) {
+	synctest.Test(t, func(*testing.T) {
 		service := New(discardLogger, nil)
-		receiveResponses(service, roundTrip, roundTrip+hostDelay)
+		receiveResponses(service, roundTrip, roundTrip+probeDelay)
 		if utilization, _ := simulateLink(service, roundTrip+hostDelay, transferTime, 4*time.Second); utilization < 0.95 {
-			t.Errorf("the utilization of 1 Gbit/s is %.2f, expected at least 0.95", utilization)
+			err = fmt.Errorf("the utilization of 1 Gbit/s is %.2f, expected at least 0.95", utilization)
 		}
 	})
+	return err
+}
+
+func TestWindowKeepsTheRateOnBusyHosts(t *testing.T) {
+	assert.RequireNoError(t, checkRateOnBusyHosts(t, 80*time.Millisecond))
+}
+
+func TestWindowKeepsTheRateOnHostsThatBecomeBusyAfterTheProbes(t *testing.T) {
+	suite.ExpectFailure(t, suite.KnownBug{Name: "catch-up-window-on-busy-hosts"}, func() error { return checkRateOnBusyHosts(t, 0) })
+}
+
+// A probe that meets a pause must not allow a long queue for the whole catch-up.
+func TestHostDelayWidensTheWindowByAtMost80Milliseconds(t *testing.T) {
+	const roundTrip = 30 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		service := New(discardLogger, nil)
+		receiveResponses(service, roundTrip, time.Second)
+		if actual := service.getTargetLatency(); actual != 2*roundTrip+100*time.Millisecond {
+			t.Errorf("the target latency is %s, expected two round trips and 100 ms", actual)
+		}
+	})
+}
+
+func TestFetchAfterAnIdleTimeProbesTheHostsDelay(t *testing.T) {
+	const hostDelay = 80 * time.Millisecond
+	var isBusy atomic.Bool
+	chain := new(testChain).appendBlocks(identities.Genesis, "genuine", 1, 1, 1)
+	client := startClient(t, identities.Genesis, func(_ protocol.PartyID, conn *transport.Conn) {
+		serveAltered(conn, chain, func(*wire.StoreResponse) bool {
+			if isBusy.Load() {
+				time.Sleep(hostDelay)
+			}
+			return true
+		})
+	})
+	waitUntilAnswered(t, client)
+	// Only the probes of the fetch may count, however busy this host was at the first ones.
+	client.mutex.Lock()
+	for i := range client.peers {
+		client.peers[i].leastRoundTrip, client.peers[i].latency, client.peers[i].measuredAt = time.Microsecond, 0, time.Time{}
+	}
+	client.mutex.Unlock()
+	isBusy.Store(true)
+	assert.RequireValue(client.NewHeaderReader(identities.Genesis).FetchHeaders(t.Context(), 1))
+	waitUntilAnswered(t, client)
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	if actual := client.getTargetLatency(); actual < hostDelay {
+		t.Errorf("the target latency is %s, expected at least the hosts' delay of %s", actual, hostDelay)
+	}
+}
+
+// waitUntilAnswered returns once client has no open request.
+func waitUntilAnswered(t *testing.T, client *Service) {
+	t.Helper()
+	hasOpenRequest := func() bool {
+		client.mutex.Lock()
+		defer client.mutex.Unlock()
+		return slices.ContainsFunc(client.peers[:], func(p peer) bool { return len(p.open) > 0 })
+	}
+	for start := time.Now(); hasOpenRequest(); time.Sleep(time.Millisecond) {
+		if time.Since(start) > time.Minute {
+			t.Fatal("a request is unanswered after a minute")
+		}
+	}
 }
 
 func TestProbesBehindRangesDoNotWidenTheWindow(t *testing.T) {
