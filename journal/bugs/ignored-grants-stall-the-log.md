@@ -65,13 +65,14 @@ The earlier fixes have `TestStripesOfAllConnectionsAreBounded`, `TestListenerRef
 
 | Cause that was put back | Test | Without it | With it |
 |---|---|---|---|
-| no envelope waits for its grant | `TestFortyGatewaysThatIgnoreTheirGrantsCauseABoundedBacklog` | the slowest quiet call takes 2.2 to 2.3 s | 9.8 s, and up to 102 of 110 are unanswered |
+| no envelope waits for its grant | `TestFortyGatewaysThatIgnoreTheirGrantsCauseABoundedBacklog` | the slowest quiet call takes 2.2 s | 9.8 s, and up to 102 of 110 are unanswered |
 | 5, abandoned envelopes are free | the same, with calls of 3 s | 2.2 s | 9.8 s |
-| 5, a later end makes room | the same, with releases in reverse order | 2.3 s | 6.0 s |
-| 6 | the same, with calls of 9 s | no envelope is applied after its caller has left | 200 are |
+| 5, a later end makes room | the same, with releases in reverse order | 2.2 s | 6.0 s |
+| 6 | the same, with calls of 9 s | no envelope is applied after its caller has left | 202 are |
 | 3 | `TestOnlyTheOldestWaitingEnvelopeOfEachGatewayPolls` | 32,000 allocations a second | 148,000 |
 | 7 | `TestOnlyGatewaysBeyondTheirGrantsWaitForTheDecodingLimiter` | at most 300 envelopes pass the closed limiter | all 1,200 do |
 
+The calls of 3 s are those of a modified client, and [shorter ones still raise the grant](early-releases-raise-grants.md).
 The first test's limit is 2.5 s, and not the promised 2 s. Decoding takes no virtual time, so the limiter delays nobody, and the grants alone allow a backlog of 2.2 s, or about 3.5 s at 30,000 credits a second. The real runs above also had more than 2 s without that limiter.
 The test's first draft let the Go scheduler order simultaneous events, and varied from 2.0 to 3.3 s. With a seeded jitter, twelve runs were equal to the nanosecond, and thirty other seeds gave 2.2 to 2.3 s.
 

@@ -2,6 +2,7 @@ package clientapi
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -21,6 +22,7 @@ import (
 	"github.com/purlane/custody/internal/replica/relay/relaytest"
 	"github.com/purlane/custody/internal/replica/state"
 	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/suite"
 )
 
 const (
@@ -121,7 +123,6 @@ func drawJitter(random *rand.Rand) time.Duration {
 }
 
 func (s *burstSimulation) addClient(submitterID string) *burstClient {
-	s.addSubmitter(submitterID)
 	added := &burstClient{client: s.dialAs(submitterID), simulation: s, submitterID: submitterID, open: make(map[uint64]*burstSubmission)}
 	added.random = rand.New(rand.NewPCG(s.random.Uint64(), 0))
 	go added.receiveOutcomes()
@@ -150,8 +151,8 @@ func (c *burstClient) closeSubmission(id uint64) {
 func (c *burstClient) sendEnvelope(requestCount, responseByteCount int) {
 	c.lastID++
 	builder := protocol.NewEnvelopeBuilder(c.submitterID)
-	for i := range requestCount {
-		builder.AddRequest(fmt.Sprint(c.lastID, "-", i), "key", []byte("m"))
+	for range requestCount {
+		builder.AddRequest(fmt.Sprint(c.random.Uint64()), "key", []byte("m"))
 	}
 	data := builder.Sign(c.simulation.log.Genesis.ClusterID(), time.Now().Add(protocol.DefaultEnvelopeLifetime), protocoltest.DeriveKey(c.submitterID))
 	envelope := assert.RequireValue(protocol.ParseEnvelope(data))
@@ -165,18 +166,18 @@ func (c *burstClient) sendEnvelope(requestCount, responseByteCount int) {
 }
 
 // repeatBatch sends the unanswered part of a batch again, a second after each call has timed out.
-func (c *burstClient) repeatBatch(ctx context.Context, callTimeout time.Duration, releasesLastFirst bool) {
+func (c *burstClient) repeatBatch(ctx context.Context, load burstLoad) {
 	for unansweredCount := batchEnvelopeCount; unansweredCount > 0; {
 		for range unansweredCount {
 			c.sendEnvelope(burstRequestCount, burstRequestCount*maxResponseSize)
 		}
-		if wait.SleepFor(ctx, callTimeout) != nil {
+		if wait.SleepFor(ctx, load.callTimeout) != nil {
 			return
 		}
 		c.simulation.mutex.Lock()
 		ids := slices.Sorted(maps.Keys(c.open))
 		c.simulation.mutex.Unlock()
-		if releasesLastFirst {
+		if load.releasesLastFirst {
 			slices.Reverse(ids)
 		}
 		// The releases take long enough for a waiting envelope to notice each.
@@ -197,48 +198,68 @@ func (c *burstClient) repeatBatch(ctx context.Context, callTimeout time.Duration
 	}
 }
 
+// burstLoad describes the gateways. An SDK ends an unordered submission only after sdkCallTimeout, and in order.
+type burstLoad struct {
+	submitterCount, gatewayCount int
+	callTimeout                  time.Duration
+	releasesLastFirst            bool
+}
+
+var sdkLoad = burstLoad{burstGatewayCount, burstGatewayCount, sdkCallTimeout, false}
+
 // startGateways starts one gateway in each millisecond.
-func (s *burstSimulation) startGateways(callTimeout time.Duration, releasesLastFirst bool) {
-	for i := range burstGatewayCount {
-		gateway := s.addClient(fmt.Sprint("busy-", i))
-		relaytest.StartService(s.t, func(ctx context.Context) { gateway.repeatBatch(ctx, callTimeout, releasesLastFirst) })
+func (s *burstSimulation) startGateways(load burstLoad) {
+	for i := range load.submitterCount {
+		s.addSubmitter(fmt.Sprint("busy-", i))
+	}
+	for i := range load.gatewayCount {
+		gateway := s.addClient(fmt.Sprint("busy-", i%load.submitterCount))
+		relaytest.StartService(s.t, func(ctx context.Context) { gateway.repeatBatch(ctx, load) })
 		time.Sleep(time.Millisecond + drawJitter(s.random))
 	}
 }
 
-// The forty batches are 13 s of the log's work, which a quiet call must not wait for.
-func TestFortyGatewaysThatIgnoreTheirGrantsCauseABoundedBacklog(t *testing.T) {
+// checkBurst sends five calls a second of another submitter beside load. Forty batches are 13 s of the log's work.
+func checkBurst(t *testing.T, load burstLoad) (err error) {
 	const duration, logRate, quietInterval, maxLatency = 22 * time.Second, 50_000, 200 * time.Millisecond, 2500 * time.Millisecond
-	for name, load := range map[string]struct {
-		callTimeout       time.Duration
-		releasesLastFirst bool
-	}{
-		"calls of 9 s":                     {sdkCallTimeout, false},
-		"calls of 3 s":                     {3 * time.Second, false},
-		"calls of 3 s, released backwards": {3 * time.Second, true},
+	synctest.Test(t, func(t *testing.T) {
+		s := startBurstSimulation(t)
+		quiet := s.addClient("other")
+		s.startGateways(load)
+		for range duration / quietInterval {
+			quiet.sendEnvelope(1, 0)
+			s.runLog(quietInterval, logRate)
+		}
+		s.runLog(maxLatency, logRate)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if len(quiet.open) > 0 || quiet.longestLatency > maxLatency {
+			err = fmt.Errorf("%d quiet calls are unanswered and the slowest took %s, expected none and at most %s", len(quiet.open), quiet.longestLatency, maxLatency)
+		}
+		// A party cannot know that a caller will leave sooner.
+		if load.callTimeout == sdkCallTimeout && s.unawaitedCount > load.gatewayCount {
+			err = errors.Join(err, fmt.Errorf("%d envelopes were applied after their callers had left, expected at most %d", s.unawaitedCount, load.gatewayCount))
+		}
+	})
+	return err
+}
+
+func TestFortyGatewaysThatIgnoreTheirGrantsCauseABoundedBacklog(t *testing.T) {
+	for _, load := range []burstLoad{
+		sdkLoad,
+		{burstGatewayCount, burstGatewayCount, 3 * time.Second, false},
+		{burstGatewayCount, burstGatewayCount, 3 * time.Second, true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				s := startBurstSimulation(t)
-				quiet := s.addClient("quiet")
-				s.startGateways(load.callTimeout, load.releasesLastFirst)
-				for range duration / quietInterval {
-					quiet.sendEnvelope(1, 0)
-					s.runLog(quietInterval, logRate)
-				}
-				s.runLog(maxLatency, logRate)
-				s.mutex.Lock()
-				defer s.mutex.Unlock()
-				if len(quiet.open) > 0 || quiet.longestLatency > maxLatency {
-					t.Errorf("%d quiet calls are unanswered and the slowest took %s, expected none and at most %s", len(quiet.open), quiet.longestLatency, maxLatency)
-				}
-				// A party cannot know that a caller will leave sooner.
-				if load.callTimeout == sdkCallTimeout && s.unawaitedCount > burstGatewayCount {
-					t.Errorf("%d envelopes were applied after their callers had left, expected at most %d", s.unawaitedCount, burstGatewayCount)
-				}
-			})
-		})
+		if err := checkBurst(t, load); err != nil {
+			t.Errorf("%+v: %v", load, err)
+		}
 	}
+}
+
+func TestSubmitterThatEndsItsSubmissionsEarlyCausesABoundedBacklog(t *testing.T) {
+	suite.ExpectFailure(t, suite.KnownBug{Name: "early-releases-raise-grants"}, func() error {
+		return checkBurst(t, burstLoad{submitterCount: 1, gatewayCount: maxSubmitterConnections, callTimeout: time.Second})
+	})
 }
 
 // Each poll allocates a timer, and little else allocates while the log stands still.
@@ -246,7 +267,7 @@ func TestOnlyTheOldestWaitingEnvelopeOfEachGatewayPolls(t *testing.T) {
 	const maxAllocationsPerPoll = 40
 	synctest.Test(t, func(t *testing.T) {
 		s := startBurstSimulation(t)
-		s.startGateways(sdkCallTimeout, false)
+		s.startGateways(sdkLoad)
 		s.runLog(time.Second, 0)
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
@@ -262,8 +283,8 @@ func TestOnlyGatewaysBeyondTheirGrantsWaitForTheDecodingLimiter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startBurstSimulation(t)
 		assert.RequireNoError(t, s.overdraftDecoding.permit.Acquire(t.Context(), 1))
-		quiet := s.addClient("quiet")
-		s.startGateways(sdkCallTimeout, false)
+		quiet := s.addClient("other")
+		s.startGateways(sdkLoad)
 		s.runLog(time.Second, 0)
 		const maxDecodedCount = burstGatewayCount * batchEnvelopeCount / 4
 		decodedCount := s.countWaiters()
