@@ -1,7 +1,16 @@
 // Makes all calls of a script at once through the installed package, and prints each outcome.
+import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import { createServer } from "node:http";
 import { setTimeout } from "node:timers/promises";
 import { CustodyClient, CustodyError, Verifier } from "@purlane/custody";
+
+// Node compiles its HTTP client at the first fetch. On a busy host that can take seconds, which would count as a gateway's stall.
+const server = createServer((_, response) => response.end()).listen(0, "127.0.0.1");
+await once(server, "listening");
+await (await fetch(`http://127.0.0.1:${server.address().port}`)).text();
+server.close();
+server.closeAllConnections();
 
 const script = JSON.parse(readFileSync(process.argv[2], "utf8"));
 const client = new CustodyClient({
