@@ -84,3 +84,15 @@ The first step of the deletion then did miss its 120 s, in a full suite at a loa
 ## Not done
 
 A busy cluster still answers `archived` for a message that its healthy archives would supply a second later. A party's answer does not say whether it lacks the message or has timed out, so the SDK cannot ask again.
+
+## A repetition of the latest tests
+
+The unit tests that had changed since 4d226d08 ran together on three cores beside six busy loops: 10 to 60 times for each package, and 1 to 30 times with the race detector. Five changed cluster tests ran two or three times each, beside nine or more.
+
+| Failure | Cause | Change |
+|---|---|---|
+| `TestWaitingEnvelopesOfASlowClockAreSubmitted`, in 1 of 8 runs with the race detector | Its envelopes become stale after 5 s of real time. | It has [a virtual clock](review-changed-tests.md#the-probes-the-stale-envelope-and-the-largest-batch). |
+| `failed lookup` in `TestClientsWithFaultyGateways`, in 1 of 2 runs | By reading, the scripted failure took 2 s, and so counted as a stall. Node's first `fetch` takes 89 ms of CPU time instead of 14 to 20, and took 0.7 to 1.5 s instead of 0.1 to 0.4 beside 24 busy loops. | The driver fetches once before its script. Three runs beside 24 loops passed. A pause of 2 s in that call would still fail the test. |
+
+`TestRollingUpgrade` passed its one run on three cores beside twelve busy loops and, at first, the unit tests. It took 585 s, had no miss in 50,188 requests, and a worst window of 1.9 s against a timeout of 9 s.
+We counted the runnable threads on those cores this time, and saw no other load. [The failed run](unconfirmed-leads.md#failures-whose-errors-were-lost) had shared its host with a load average of 100 to 210. The test is unchanged, and can still fail on a host that slow.

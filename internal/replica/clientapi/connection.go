@@ -39,6 +39,11 @@ func (c *connection) receiveRequests() error {
 		if err := c.conn.Receive(request); err != nil {
 			return err
 		}
+		if c.isUnpaid(request) {
+			if err := c.group.unpaid.waitForTurn(c.conn.Context()); err != nil {
+				return err
+			}
+		}
 		// The client reconnects, and so gets the rights and limits that now apply.
 		if c.server.findActiveSubmitter(c.conn.GetPeerKey()) != c.submitterID {
 			return errors.New("the connection's key has become, or has ceased to be, a submitter's")

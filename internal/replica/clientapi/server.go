@@ -116,10 +116,13 @@ type connectionGroup struct {
 	conns       []*transport.Conn // oldest first
 	submits     *semaphore.Weighted
 	derivedKeys *rate.Limiter
+	unpaid      unpaidLimiter
 }
 
 func newConnectionGroup() *connectionGroup {
-	return &connectionGroup{submits: semaphore.NewWeighted(maxConcurrentSubmits), derivedKeys: rate.NewLimiter(derivedKeyRate, wire.MaxQueriedKeys)}
+	return &connectionGroup{
+		submits: semaphore.NewWeighted(maxConcurrentSubmits), derivedKeys: rate.NewLimiter(derivedKeyRate, wire.MaxQueriedKeys), unpaid: newUnpaidLimiter(),
+	}
 }
 
 // NewServer returns a server without connections.

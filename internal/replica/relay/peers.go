@@ -43,7 +43,9 @@ func (c *Coordinator) receivePeerRequests(limiter *rate.Limiter) (err error) {
 		}
 		switch body := request.Body.(type) {
 		case *wire.ClientRequest_Ping:
-			c.conn.Send(&wire.ClientResponse{Body: &wire.ClientResponse_Pong{Pong: &wire.Pong{CaughtUp: true}}})
+			if err = limiter.Wait(c.conn.Context()); err == nil {
+				c.conn.Send(&wire.ClientResponse{Body: &wire.ClientResponse_Pong{Pong: &wire.Pong{CaughtUp: true}}})
+			}
 		case *wire.ClientRequest_PoolDepth:
 			if err = limiter.WaitN(c.conn.Context(), poolJobEquivalent); err == nil {
 				err = c.SetPoolDepth(min(body.PoolDepth, maxPeerPoolDepth))
