@@ -10,6 +10,8 @@ Status: fixed. Rank 2. No release had it.
 
 **Fix.** That rule is removed, so the early refusal needs an overload of the writes. A further exception for batches would have left the same bug for a burst of small calls.
 
-**Cost.** The bug that the rule had fixed is open again.
+**Results.** In alternating runs on four cores, the earlier gateway refused 10,842, 0 and 0 lookups, and the new one none. One run of the new one refused 6,800 of 365,000 payouts, with 7% of the CPU time idle. On five cores, neither refused a call.
+
+**Cost.** The bug that the rule had fixed is open again: two runs had 500 and 530 refusals after over 5 s.
 
 **Test.** `TestLargeBatchCausesNoRefusalOfManyReads` failed without the fix.
