@@ -132,3 +132,30 @@ func TestStoreIsServedOnlyWhileKeyIsPending(t *testing.T) {
 	}
 	f.requireSignersRetired(next[:6]) // The seventh has no replica to learn of the cancellation from.
 }
+
+func TestFeedOfAnotherPartysSignerEndsWithItsChange(t *testing.T) {
+	cluster.RunInParallel(t)
+	f := startFixture(t, 1)
+	next, operation := f.prepareRefresh()
+	next[6].signer.Kill() // The test takes its key, and the refresh stays pending.
+	identity := assert.RequireValue(transport.NewIdentity(assert.RequireValue(config.LoadSigner(filepath.Join(next[6].signerDirectory, "signer.toml"))).SignerKey))
+	endpoint := assert.RequireValue(config.LoadReplica(filepath.Join(next[6].directory, "replica.toml"))).Endpoints[0]
+	f.runCommand(f.approveOperation(operation...)...)
+	ctx, cancel := context.WithTimeout(t.Context(), cluster.Timeout)
+	defer cancel()
+	var conn *transport.Conn
+	cluster.WaitUntil(t, "a feed for the pending key", func() (err error) {
+		if conn, err = identity.Dial(ctx, endpoint, transport.LaneSigner); err != nil {
+			return err
+		}
+		conn.Send(&wire.SignerHello{Purpose: wire.SignerHello_PURPOSE_CEREMONY})
+		conn.Send(&wire.CeremonyUpdate{Body: &wire.CeremonyUpdate_Request{Request: new(wire.CeremonyFeedRequest)}})
+		return conn.Receive(new(wire.CeremonyFeed))
+	})
+	ended := make(chan error, 1)
+	go func() { ended <- conn.Receive(new(wire.CeremonyFeed)) }()
+	f.runCommand(f.approveOperation("cancel-change")...)
+	if err := <-ended; err == nil || ctx.Err() != nil {
+		t.Fatalf("the connection's error is %v and the context's %v, expected the replica to close the connection", err, ctx.Err())
+	}
+}

@@ -102,7 +102,7 @@ func (c *Connections) authorizePeer(lane transport.Lane, peerKey ed25519.PublicK
 	case transport.LaneClient, transport.LaneEpochs:
 		return true
 	case transport.LaneSigner:
-		return membership.GetParty(self).SignerKey.Equal(peerKey) || c.isAttached() && c.epoch.isPendingSigner(peerKey)
+		return membership.GetParty(self).SignerKey.Equal(peerKey) || c.isAttached() && c.epoch.findPendingSigner(peerKey).IsValid()
 	case transport.LaneStore:
 		if isMember {
 			return !c.isAttached() || !c.epoch.config.Heartbeats.IsOutdated(peer)

@@ -44,7 +44,7 @@ func (e *Epoch) dispatchConnection(conn *transport.Conn) {
 		if e.membership.GetParty(e.self).SignerKey.Equal(conn.GetPeerKey()) {
 			e.relay.ServeSigner(conn)
 		} else if e.waitUntilCaughtUp(conn) {
-			e.relay.ServePendingSigner(conn)
+			e.servePendingSigner(conn)
 		}
 	case transport.LaneEpochs:
 		epochs.ServeProofs(conn, e.membership)

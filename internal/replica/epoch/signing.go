@@ -34,7 +34,7 @@ func (e *Epoch) assembleSigning() {
 		e.config.Logger.Debug("the signers' feed waits for a new checkpoint", "cause", err)
 	}
 	e.relay = relay.New(relay.Config{
-		SavedCheckpoint: saved, SaveCheckpoint: e.saveCheckpoint,
+		SavedCheckpoint: saved, SaveCheckpoint: e.saveCheckpoint, TransferBudget: e.config.Transfer.Budget,
 		Store: e.config.Store, State: e.config.Machine, Checkpoints: e.collector, Submit: e.ordering.Submit,
 		CosignSeconds: e.config.Stages.cosignSeconds, SignSeconds: e.config.Stages.signSeconds, Logger: e.config.Logger, Metrics: e.config.Metrics,
 	})

@@ -1,12 +1,15 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"sync"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
@@ -19,11 +22,49 @@ import (
 const (
 	maxFeedEntries = 256
 	maxFeedBytes   = 4 << 20
+	// maxMeteredFeedBytes keeps small what each connection of another party's signer can leave unread.
+	maxMeteredFeedBytes = 256 << 10
 )
+
+// TransferBudget limits what the replica sends beside its live traffic. All pending members are requester 0.
+type TransferBudget interface {
+	WaitForTurn(ctx context.Context, requester protocol.PartyID) error
+	ChargeAnswer(requester protocol.PartyID, sentBytes, readBytes int)
+}
+
+// ceremonyMeter charges all connections of another party's signers to the transfer budget. It is nil for the party's own signers.
+type ceremonyMeter struct {
+	budget TransferBudget
+	// mutex lets each step wait for the charge of the previous one.
+	mutex sync.Mutex
+}
+
+func (m *ceremonyMeter) getFeedByteLimit() int {
+	if m == nil {
+		return maxFeedBytes
+	}
+	return maxMeteredFeedBytes
+}
+
+// runStep calls step once the budget allows it, and charges what step returns.
+func (m *ceremonyMeter) runStep(ctx context.Context, step func() (sentBytes, readBytes int)) error {
+	if m == nil {
+		step()
+		return nil
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if err := cmp.Or(ctx.Err(), m.budget.WaitForTurn(ctx, 0)); err != nil {
+		return err
+	}
+	sentBytes, readBytes := step()
+	m.budget.ChargeAnswer(0, sentBytes, readBytes)
+	return nil
+}
 
 // serveCeremonies answers a signer's feed requests and submits its ceremony
 // messages until conn ends.
-func (r *Relay) serveCeremonies(conn *transport.Conn) error {
+func (r *Relay) serveCeremonies(conn *transport.Conn, meter *ceremonyMeter) error {
 	requests := make(chan *wire.CeremonyFeedRequest, 1)
 	var feeder sync.WaitGroup
 	defer feeder.Wait()
@@ -33,7 +74,7 @@ func (r *Relay) serveCeremonies(conn *transport.Conn) error {
 		defer conn.Close()
 		var sentRulesVersion uint8
 		for request := range requests {
-			feed, err := r.buildFeed(conn.Context(), request, sentRulesVersion)
+			feed, err := r.waitForFeed(conn.Context(), request, sentRulesVersion, meter)
 			if err != nil {
 				if conn.Context().Err() == nil {
 					r.config.Logger.Warn("cannot build a ceremony feed", "from_index", request.FromIndex, "error", err)
@@ -42,7 +83,9 @@ func (r *Relay) serveCeremonies(conn *transport.Conn) error {
 			}
 			sentRulesVersion = r.config.State.GetRulesVersion()
 			feed.RulesVersion = uint32(sentRulesVersion)
-			conn.Send(feed)
+			if conn.SendWait(feed) != nil {
+				return
+			}
 			r.saveFeedCheckpoint(feed)
 		}
 	})
@@ -53,7 +96,13 @@ func (r *Relay) serveCeremonies(conn *transport.Conn) error {
 		}
 		switch body := update.Body.(type) {
 		case *wire.CeremonyUpdate_Message:
-			r.submitCeremonyMessage(body.Message)
+			err := meter.runStep(conn.Context(), func() (sentBytes, readBytes int) {
+				r.submitCeremonyMessage(body.Message)
+				return 0, len(body.Message)
+			})
+			if err != nil {
+				return err
+			}
 		case *wire.CeremonyUpdate_Request:
 			select {
 			case requests <- body.Request:
@@ -90,18 +139,26 @@ func (r *Relay) isSavedCheckpointCurrent() bool {
 	return saved != nil && len(r.config.State.ListCeremonyIndexes(saved.Size, math.MaxUint64)) == 0 && CheckRoot(r.config.Store, saved) == nil
 }
 
-func (r *Relay) buildFeed(ctx context.Context, request *wire.CeremonyFeedRequest, sentRulesVersion uint8) (*wire.CeremonyFeed, error) {
+func (r *Relay) waitForFeed(ctx context.Context, request *wire.CeremonyFeedRequest, sentRulesVersion uint8, meter *ceremonyMeter) (feed *wire.CeremonyFeed, err error) {
 	checkpoint, indexes, err := r.waitForCeremonyEntries(ctx, request, sentRulesVersion)
 	if err != nil {
 		return nil, err
 	}
+	meterErr := meter.runStep(ctx, func() (sentBytes, readBytes int) {
+		feed, err = r.buildFeed(ctx, checkpoint, indexes, meter.getFeedByteLimit())
+		return proto.Size(feed), 0
+	})
+	return feed, cmp.Or(meterErr, err)
+}
+
+func (r *Relay) buildFeed(ctx context.Context, checkpoint *wire.Checkpoint, indexes []uint64, byteLimit int) (_ *wire.CeremonyFeed, err error) {
 	// After a snapshot sync the store may lack these entries. It fetches them together, ahead of its backfill.
 	batch, notAfter := indexes[:min(len(indexes), maxFeedEntries)], time.Now().Add(protocol.MaxEnvelopeLifetime)
 	if err := r.config.Store.HoldEntries(ctx, batch, uint64(notAfter.UnixMilli()), storage.ReachIntake); err != nil {
-		return nil, fmt.Errorf("fetch the entries from %d: %w", request.FromIndex, err)
+		return nil, fmt.Errorf("fetch the entries up to %d: %w", checkpoint.Size, err)
 	}
 	var records []storage.Record
-	for byteCount := 0; len(records) < len(batch) && byteCount < maxFeedBytes; {
+	for byteCount := 0; len(records) < len(batch) && byteCount < byteLimit; {
 		next, err := r.config.Store.ReadRecords(indexes[len(records):][:1])
 		if err != nil {
 			return nil, fmt.Errorf("read entry %d: %w", indexes[len(records)], err)

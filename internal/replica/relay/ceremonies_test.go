@@ -1,12 +1,16 @@
 package relay_test
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/relay"
 	"github.com/purlane/custody/internal/replica/relay/relaytest"
 	"github.com/purlane/custody/internal/replica/storage"
@@ -48,5 +52,86 @@ func TestFeedOutlivesLastEntryOfSavedCheckpoint(t *testing.T) {
 			t.Fatalf("the feed has a checkpoint of size %d, expected %d", feed.Checkpoint.GetSize(), expected.Size)
 		}
 		store.deletedEnd.Store(config.SavedCheckpoint.Size)
+	}
+}
+
+// steppedBudget gives a turn for each element of turns.
+type steppedBudget struct {
+	t     *testing.T
+	turns chan struct{}
+	// charges gets the sent and the read bytes of each charge.
+	charges      chan int
+	waitingCount atomic.Int32
+}
+
+func (b *steppedBudget) WaitForTurn(ctx context.Context, _ protocol.PartyID) error {
+	if count := b.waitingCount.Add(1); count > 1 {
+		b.t.Errorf("%d steps wait for one turn, expected each to follow the previous charge", count)
+	}
+	select {
+	case <-b.turns:
+		return nil
+	case <-ctx.Done():
+		b.waitingCount.Add(-1)
+		return ctx.Err()
+	}
+}
+
+func (b *steppedBudget) ChargeAnswer(_ protocol.PartyID, sentBytes, readBytes int) {
+	b.waitingCount.Add(-1)
+	b.charges <- sentBytes + readBytes
+}
+
+// largeRecordStore enlarges each attachment by 200 KiB.
+type largeRecordStore struct{ *relaytest.Log }
+
+func (s largeRecordStore) ReadRecords(indexes []uint64) ([]storage.Record, error) {
+	records, err := s.Log.ReadRecords(indexes)
+	for i := range records {
+		records[i].Attachment = slices.Concat(records[i].Attachment, make([]byte, 200<<10))
+	}
+	return records, err
+}
+
+func TestAllConnectionsOfAnotherPartysSignerAreCharged(t *testing.T) {
+	const connectionCount, messageSize = 16, 100
+	log := relaytest.NewLog(t, 1)
+	log.RunCeremonies()
+	config, budget := log.NewRelayConfig(), &steppedBudget{t: t, turns: make(chan struct{}), charges: make(chan int, 2*connectionCount)}
+	config.Store, config.TransferBudget = largeRecordStore{log}, budget
+	config.Submit = func(*protocol.Envelope) error { return nil }
+	served := relay.New(config)
+	endpoint := relaytest.ServeConnections(t, log.Secrets(1).ReplicaKey, func(conn *transport.Conn) { served.ServeOtherPendingSigner(conn, 7) })
+	feeds := make(chan *wire.CeremonyFeed, connectionCount)
+	for range connectionCount {
+		conn := assert.RequireValue(relaytest.NewIdentity(t, log.Secrets(7).SignerKey).Dial(t.Context(), endpoint, transport.LaneSigner))
+		defer conn.Close()
+		conn.Send(&wire.SignerHello{Purpose: wire.SignerHello_PURPOSE_CEREMONY})
+		conn.Send(&wire.CeremonyUpdate{Body: &wire.CeremonyUpdate_Message{Message: make([]byte, messageSize)}})
+		conn.Send(&wire.CeremonyUpdate{Body: &wire.CeremonyUpdate_Request{Request: new(wire.CeremonyFeedRequest)}})
+		go func() {
+			for feed := new(wire.CeremonyFeed); conn.Receive(feed) == nil; feed = new(wire.CeremonyFeed) {
+				feeds <- feed
+			}
+		}()
+	}
+	messageCount := 0
+	for feedCount := 0; feedCount < connectionCount; {
+		select {
+		case <-feeds:
+			t.Fatal("a feed arrived without a turn")
+		case budget.turns <- struct{}{}:
+		}
+		if charge := <-budget.charges; charge != messageSize {
+			if feed := <-feeds; proto.Size(feed) < charge || proto.Size(feed) > charge+8 || len(feed.Indexes) != 2 {
+				t.Fatalf("a feed of %d bytes has %d entries and is charged %d, expected 2 entries and its size", proto.Size(feed), len(feed.Indexes), charge)
+			}
+			feedCount++
+		} else {
+			messageCount++
+		}
+	}
+	if messageCount != connectionCount {
+		t.Errorf("%d messages are charged, expected %d", messageCount, connectionCount)
 	}
 }

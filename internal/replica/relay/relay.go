@@ -54,6 +54,8 @@ type Config struct {
 	SaveCheckpoint  func(*wire.Checkpoint)
 	// Submit starts the ordering of a ceremony envelope.
 	Submit func(*protocol.Envelope) error
+	// TransferBudget pays for the ceremony connections of other parties' signers.
+	TransferBudget TransferBudget
 	// CosignSeconds records a job's wait for five cosignatures, and SignSeconds
 	// the time from then to its shares.
 	CosignSeconds, SignSeconds prometheus.Observer
@@ -68,8 +70,9 @@ type Relay struct {
 	// readBudget covers the open jobs of KIND_READ, which have no signer.
 	readBudget *quota.Budget
 	// waitingBudget covers the jobs that wait for a signer's budget.
-	waitingBudget *quota.Budget
-	peerLimiters  [protocol.PartyCount]*rate.Limiter
+	waitingBudget  *quota.Budget
+	peerLimiters   [protocol.PartyCount]*rate.Limiter
+	ceremonyMeters [protocol.PartyCount]*ceremonyMeter
 
 	mutex        sync.Mutex // guards the fields below
 	accounts     map[string]*account
@@ -92,6 +95,7 @@ func New(config Config) *Relay {
 	}
 	for i := range r.peerLimiters {
 		r.peerLimiters[i] = rate.NewLimiter(maxPeerJobRate, maxPeerJobRate)
+		r.ceremonyMeters[i] = &ceremonyMeter{budget: config.TransferBudget}
 	}
 	factory := promauto.With(config.Metrics)
 	r.jobCounters = factory.NewCounterVec(prometheus.CounterOpts{
@@ -137,12 +141,17 @@ func (r *Relay) addSignerVersion(conn *transport.Conn, version uint8) (remove fu
 }
 
 // ServeSigner serves either of a signer's two connections until it ends.
-func (r *Relay) ServeSigner(conn *transport.Conn) { r.serveSigner(conn, true) }
+func (r *Relay) ServeSigner(conn *transport.Conn) { r.serveSigner(conn, true, nil) }
 
-// ServePendingSigner serves the ceremony connection of any party's signer of the next epoch.
-func (r *Relay) ServePendingSigner(conn *transport.Conn) { r.serveSigner(conn, false) }
+// ServePendingSigner serves the ceremony connection of this party's signer of the next epoch.
+func (r *Relay) ServePendingSigner(conn *transport.Conn) { r.serveSigner(conn, false, nil) }
 
-func (r *Relay) serveSigner(conn *transport.Conn, maySign bool) {
+// ServeOtherPendingSigner is ServePendingSigner for a signer of another party, within Config.TransferBudget.
+func (r *Relay) ServeOtherPendingSigner(conn *transport.Conn, party protocol.PartyID) {
+	r.serveSigner(conn, false, r.ceremonyMeters[party-1])
+}
+
+func (r *Relay) serveSigner(conn *transport.Conn, maySign bool, meter *ceremonyMeter) {
 	defer conn.Close()
 	var hello wire.SignerHello
 	err := conn.Receive(&hello)
@@ -155,7 +164,7 @@ func (r *Relay) serveSigner(conn *transport.Conn, maySign bool) {
 	case hello.Purpose == wire.SignerHello_PURPOSE_SIGNING && maySign:
 		err = r.receiveEvents(conn)
 	case hello.Purpose == wire.SignerHello_PURPOSE_CEREMONY:
-		err = r.serveCeremonies(conn)
+		err = r.serveCeremonies(conn, meter)
 	default:
 		err = fmt.Errorf("hello has the unknown purpose %d", hello.Purpose)
 	}
