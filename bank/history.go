@@ -2,6 +2,7 @@ package bank
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -130,21 +131,21 @@ func (l *Ledger) getHistoryDigits(number int) string {
 	return ""
 }
 
-// parseHistoryHash returns no hash if the batch with this number needs none, or if isAbsenceStated is true.
+// parseHistoryHash returns no hash if the batch with this number needs none, or if isAbsenceStated is true. That statement is only about the digits.
 func parseHistoryHash(number int, text string, isAbsenceStated bool) (hash []byte, marks returnMarks, err error) {
 	digits, marks, err := cutReturnMarks(text)
 	if err != nil {
 		return nil, nil, err
 	}
 	hash, err = parseHistoryDigits(number, digits, isAbsenceStated)
-	return hash, marks, err
+	return hash, marks, marks.addAdvice(err)
 }
 
 func parseHistoryDigits(number int, text string, isAbsenceStated bool) ([]byte, error) {
 	hash, err := hex.DecodeString(text)
 	switch {
 	case text != "" && isAbsenceStated:
-		return nil, errors.New("--history-hash and --no-history-hash contradict each other")
+		return nil, errors.New("--no-history-hash contradicts the digits of --history-hash")
 	case text == "" && (number == 0 || isAbsenceStated):
 		return nil, nil
 	case text == "":
@@ -162,11 +163,11 @@ func parseHistoryDigits(number int, text string, isAbsenceStated bool) ([]byte, 
 // It requires that verifyBatches accepts options.LastBatch.
 func (l *Ledger) recordLastBooked(options *AcceptOptions) error {
 	number, actual := options.LastBatch, l.getHistoryDigits(options.LastBatch)
-	if number > 0 && actual == "" && !options.HasNoHistoryHash {
-		return fmt.Errorf("this successor ledger was created without a history hash, so it cannot check that of batch %d; "+
-			"create it again with --history-hash, or check yourself that its import is complete and pass --no-history-hash until a later batch is booked", number)
-	}
 	expected, marks, err := parseHistoryHash(number, options.HistoryHash, options.HasNoHistoryHash)
+	if number > 0 && actual == "" && !options.HasNoHistoryHash {
+		return cmp.Or(l.checkReturnMarks(marks), marks.addAdvice(fmt.Errorf("this successor ledger was created without a history hash, so it cannot check that of batch %d; "+
+			"create it again with --history-hash, or check yourself that its import is complete and pass --no-history-hash until a later batch is booked", number)))
+	}
 	switch {
 	case err != nil:
 		return err

@@ -200,7 +200,7 @@ func (c *Config) checkStatements() error {
 
 func createWithClock(directory string, config *Config, getTime func() time.Time) (importedCount int, err error) {
 	// Each run checks the marks.
-	historyHash, _, err := parseHistoryHash(config.LastBatch, config.HistoryHash, config.HasNoHistoryHash)
+	historyHash, marks, err := parseHistoryHash(config.LastBatch, config.HistoryHash, config.HasNoHistoryHash)
 	if err := cmp.Or(config.checkStatements(), err); err != nil {
 		return 0, err
 	}
@@ -239,7 +239,7 @@ func createWithClock(directory string, config *Config, getTime func() time.Time)
 	}
 	first, err := l.writeImport(config, historyHash)
 	if err != nil {
-		return 0, err
+		return 0, marks.addAdvice(err)
 	}
 	first.Bank, first.Policy = config.Bank, string(config.Policy.Text)
 	if err := l.commitRecords(first); err != nil {

@@ -42,6 +42,14 @@ func (m returnMarks) String() string {
 	return string(text)
 }
 
+// addAdvice extends an error that may lead to --no-history-hash, so that the marks are not dropped with the digits.
+func (m returnMarks) addAdvice(err error) error {
+	if err == nil || len(m) == 0 {
+		return err
+	}
+	return fmt.Errorf("%w; beside --no-history-hash, still pass the marks to each run, as --history-hash with the stored value from its first \"+\" on", err)
+}
+
 // cutReturnMarks splits a stored history hash into its digits and its marks.
 func cutReturnMarks(text string) (digits string, marks returnMarks, err error) {
 	fields := strings.Split(text, "+")

@@ -248,6 +248,45 @@ func TestLedgerRunsExactlyIfItHasEveryStoppedPayout(t *testing.T) {
 	}
 }
 
+func TestSuccessorWithoutAHashChecksTheMarks(t *testing.T) {
+	lost := newService(t).createBank(t, ownBank, ownKeys)
+	booked, stopped := lost.signPayout("booked"), lost.signPayout("stopped")
+	lost.checkOutcome(booked, accepted)
+	digits := lost.getHistoryHash(1)
+	assert.RequireValue(lost.acceptExactly(AcceptOptions{LastBatch: 1, HistoryHash: digits}, stopped))
+	logSize := assert.RequireValue(lost.returnWithOptions(0, ReturnOptions{}, "stopped"))
+	mark := lost.formatReturnMarks("stopped")
+	_, err := lost.createSuccessorWith(t, Config{Booked: strings.NewReader(formatRecords(booked)), LastBatch: 1, HistoryHash: strings.Repeat("0", len(digits)) + mark})
+	assert.CheckErrorText(t, err, "still pass the marks")
+	successor := assert.RequireValue(lost.createSuccessorWith(t, Config{Booked: strings.NewReader(formatRecords(booked)), LastBatch: 1, HasNoHistoryHash: true, HasNoRefusals: true}))
+	stored, marked := AcceptOptions{LastBatch: 1, HistoryHash: digits + mark}, AcceptOptions{LastBatch: 1, HistoryHash: mark, HasNoHistoryHash: true}
+	for _, options := range []AcceptOptions{stored, marked} {
+		if _, err := successor.acceptExactly(options, stopped); !errors.Is(err, ErrMissingReturns) {
+			t.Errorf("with the hash %s, the error is %v, expected ErrMissingReturns", options.HistoryHash, err)
+		}
+	}
+	assert.RequireValue(successor.returnWithOptions(0, ReturnOptions{LogSize: logSize}, "stopped"))
+	_, err = successor.acceptExactly(stored, stopped)
+	assert.CheckErrorText(t, err, "still pass the marks")
+	if listedIDs := readListedIDs(assert.RequireValue(successor.acceptExactly(marked, stopped)).Batches); listedIDs != "" {
+		t.Errorf("the ledger lists %q, expected no payout", listedIDs)
+	}
+}
+
+func TestRepeatedReturnThatResemblesTheImportKeepsItsMark(t *testing.T) {
+	lost := newService(t).createBank(t, ownBank, ownKeys, "INV-8")
+	lost.now = lost.now.Add(time.Minute)
+	assert.RequireValue(lost.acceptExactly(AcceptOptions{}, lost.signPayout("first")))
+	recovered, digits := lost.copyLedger(), lost.getHistoryHash(1)
+	lost.now = lost.now.Add(time.Minute)
+	assert.RequireValue(lost.acceptExactly(AcceptOptions{}, lost.signPayout("inv-8")))
+	logSize := assert.RequireValue(lost.returnWithOptions(0, ReturnOptions{}, "inv-8"))
+	assert.RequireValue(recovered.returnWithOptions(0, ReturnOptions{LogSize: logSize}, "inv-8"))
+	if hash, mark := recovered.getHistoryHash(1), lost.formatReturnMarks("inv-8"); mark == "" || hash != digits+mark {
+		t.Errorf("the hash is %s, expected %s and the mark %q", hash, digits, mark)
+	}
+}
+
 // The second listing is the ledger's own, and the payout came back after its booking.
 func TestReturnAfterARepeatedListingCanBeRecordedAgain(t *testing.T) {
 	lost := newService(t).createBank(t, ownBank, ownKeys)

@@ -84,7 +84,7 @@ func (l *Ledger) RecordReturnsWithOptions(ctx context.Context, options ReturnOpt
 	var records []record
 	var lapses []error
 	for _, requestID := range newIDs {
-		paid, err := view.findPayment(requestID, time.Time{})
+		paid, err := view.findReturnedPayment(requestID)
 		if err != nil {
 			return 0, l.index.discardIfCorrupt(err)
 		}
@@ -93,14 +93,7 @@ func (l *Ledger) RecordReturnsWithOptions(ctx context.Context, options ReturnOpt
 			if err := view.checkEarlyReturn(requestID, options.LogSize); err != nil {
 				return 0, err
 			}
-		} else if paid.batch == 0 {
-			// A replacement names the logged ID, so a return under another spelling permits none.
-			if entry, err := view.findRequest(requestID); err != nil {
-				return 0, fmt.Errorf("no return is recorded, because the parties have not said whether request_id %q is in the log: %w", requestID, err)
-			} else if entry == nil {
-				return 0, fmt.Errorf("request_id %q matches the import but is not in the log, so no return is recorded; pass the ID as its receipt has it, with the same letter case and leading zeros", requestID)
-			}
-		} else if options.LogSize > 0 && options.LogSize < l.getBatch(paid.batch).minReturnSize {
+		} else if paid.batch > 0 && options.LogSize > 0 && options.LogSize < l.getBatch(paid.batch).minReturnSize {
 			if paid.batch <= l.lastBooked {
 				records = append(records, record{LapsedReturn: requestID})
 				lapses = append(lapses, fmt.Errorf("request_id %q %w, as far as this ledger can tell: it may have listed the payout since the log reached size %d, and its batch %d is booked; "+
@@ -112,6 +105,26 @@ func (l *Ledger) RecordReturnsWithOptions(ctx context.Context, options ReturnOpt
 		records = append(records, change)
 	}
 	return len(newIDs) - len(lapses), cmp.Or(l.commitRecords(records...), errors.Join(lapses...))
+}
+
+// findReturnedPayment is findPayment for a request ID without its receipt. Whether a line of the import stands for it depends on its log time.
+func (v *logView) findReturnedPayment(requestID string) (*payment, error) {
+	paid, err := v.findPayment(requestID, time.Time{})
+	if err != nil || paid == nil || paid.batch > 0 {
+		return paid, err
+	}
+	// A replacement names the logged ID, so a return under another spelling permits none.
+	logged, err := v.findRequest(requestID)
+	if err != nil {
+		return nil, fmt.Errorf("no return is recorded, because the parties have not said whether request_id %q is in the log: %w", requestID, err)
+	} else if logged == nil {
+		return nil, fmt.Errorf("request_id %q matches the import but is not in the log, so no return is recorded; pass the ID as its receipt has it, with the same letter case and leading zeros", requestID)
+	}
+	entry, err := receipt.ParseRequestEntry(logged.Data)
+	if err != nil {
+		return paid, nil //nolint:nilerr // A cancellation has taken the ID, so no payout is logged under it.
+	}
+	return v.findPayment(requestID, getEntryTime(&entry))
 }
 
 // checkEarlyReturn fails unless a lost ledger can have recorded the return of requestID at logSize.

@@ -88,8 +88,8 @@ type bankInitCommand struct {
 	NoEarlierPayments bool            `required:"" xor:"history" help:"State that the bank has paid no payout of this log before its first ledger."`
 	Booked            string          `and:"successor" placeholder:"FILE" help:"To succeed a lost ledger: the lines of all batches that the payment system has booked, in any order, including omitted payouts. Give --paid or --no-earlier-payments as for the first ledger."`
 	LastBatch         int             `and:"successor" placeholder:"N" help:"To succeed a lost ledger: the last batch that the payment system has booked. The next one is N+1."`
-	HistoryHash       historyHashFlag `xor:"hash" placeholder:"HEX" help:"To succeed a lost ledger: the history hash of that batch, from the payment system, or @FILE with it. The command verifies --paid, --booked, --refused and --keys against it."`
-	NoHistoryHash     bool            `xor:"hash" help:"State that there is no such hash, or that an earlier version wrote that batch, and that you have checked the files yourself. The journal records it."`
+	HistoryHash       historyHashFlag `placeholder:"HEX" help:"To succeed a lost ledger: the history hash of that batch, from the payment system, or @FILE with it. The command verifies --paid, --booked, --refused and --keys against it."`
+	NoHistoryHash     bool            `help:"State that there is no such hash, or that an earlier version wrote that batch, and that you have checked the files yourself. The journal records it."`
 	Refused           string          `xor:"refusals" placeholder:"FILE" help:"To succeed a lost ledger: the receipts of all refusals up to that batch."`
 	NoRefusals        bool            `xor:"refusals" help:"State that the lost ledger had no refusal. --no-history-hash needs this or --refused."`
 	KeysChanged       bool            `help:"State that --keys is a later list than the one that the history hash covers. The first run then lists an empty batch."`
@@ -152,9 +152,8 @@ func (c *bankSetKeysCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if number := ledger.GetLastBatch(); number > previousBatch {
-		fmt.Fprintf(os.Stderr, "The list permits less than before, so the ledger has written the empty batch %d, which `custody bank accept` lists. "+
+		fmt.Fprintf(os.Stderr, "The list permits less than before, so the ledger has written the empty batch %d, which `custody bank accept` lists with its history hash. "+
 			"Book it after all earlier batches, and before another bank takes over a key.\n", number)
-		printHistoryHash(ledger, number)
 	}
 	_, err = fmt.Printf("The key list has %s.\n", keys)
 	return err
@@ -168,8 +167,8 @@ type epochURLFlags struct {
 type bankRunFlags struct {
 	Ledger                ledgerFlags     `embed:""`
 	LastBatch             int             `required:"" placeholder:"N" help:"The last batch that the payment system has taken, by its own records; 0 at first."`
-	HistoryHash           historyHashFlag `xor:"hash" placeholder:"HEX" help:"The history hash that was printed for that batch, with any marks that return has printed since, by the same records, or @FILE with it. It reveals a backup that has another history under the same numbers, and is required if N is not 0."`
-	NoHistoryHash         bool            `xor:"hash" help:"State that the payment system has stored no hash of that batch. This risks paying again from a restored ledger, and the journal records it."`
+	HistoryHash           historyHashFlag `placeholder:"HEX" help:"The history hash that was printed for that batch, with any marks that return has printed since, by the same records, or @FILE with it. It reveals a backup that has another history under the same numbers, and is required if N is not 0."`
+	NoHistoryHash         bool            `help:"State that the payment system has stored no hash of that batch. Still pass any marks as --history-hash. This risks paying again from a restored ledger, and the journal records it."`
 	UnbookedBatch         []int           `placeholder:"N" help:"State that the payment system has not booked this batch, and has discarded every copy and export of it. The ledger then lists it without its void, returned and expired payouts, for good, and an empty batch after it. Repeatable."`
 	NoUnknownReplacements bool            `help:"State that no payout that --paid gave as an ID is a replacement, except those whose receipts accept has been passed. The ledger keeps the statement."`
 	epochURLFlags
@@ -206,14 +205,10 @@ func (h *historyHashFlag) UnmarshalText(text []byte) error {
 			return err
 		}
 	}
-	if *h = historyHashFlag(bytes.TrimSpace(text)); *h == "" {
+	if *h = historyHashFlag(bytes.Join(bytes.Fields(text), nil)); *h == "" {
 		return errors.New("the value is empty")
 	}
 	return nil
-}
-
-func printHistoryHash(ledger *bank.Ledger, number int) {
-	fmt.Fprintf(os.Stderr, "Batch %d has the history hash %s\n", number, ledger.GetHistoryHash(number))
 }
 
 func printBatches(ledger *bank.Ledger, batches []bank.Batch) error {
@@ -221,7 +216,7 @@ func printBatches(ledger *bank.Ledger, batches []bank.Batch) error {
 		for _, requestID := range ledger.ListOmittedPayouts(batch.Number) {
 			fmt.Fprintf(os.Stderr, "Batch %d omits %q, which is returned at log size %d\n", batch.Number, requestID, ledger.GetReturnLogSize(requestID))
 		}
-		printHistoryHash(ledger, batch.Number)
+		fmt.Fprintf(os.Stderr, "Batch %d has the history hash %s\n", batch.Number, ledger.GetHistoryHash(batch.Number))
 		if _, err := fmt.Println(batch.Path); err != nil {
 			return err
 		}

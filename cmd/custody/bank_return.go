@@ -72,7 +72,7 @@ func (c *bankReturnCommand) printReturnsAndMarks(ledger *bank.Ledger, newCount i
 		return fmt.Errorf("the returns are recorded, so repeat the command to print their mark: %w", err)
 	}
 	if marks != "" {
-		fmt.Fprintf(os.Stderr, "Unless the batches of all these payouts are booked, append %s to the history hash in the payment system now. It stops a recovered ledger that lacks these returns.\n", marks)
+		fmt.Fprintf(os.Stderr, "Unless the batches of all these payouts are booked, append %s to the history hash in the payment system now, and pass it to each run, even beside --no-history-hash. It stops a recovered ledger that lacks these returns.\n", marks)
 	}
 	numbers, err := ledger.ListBatchesWithReturns()
 	for _, number := range numbers {

@@ -40,9 +40,16 @@ func TestMarksStopARestoredLedgerInAQuietLog(t *testing.T) {
 	newMark, _ := b.recordReturnWithMark(0, "other")
 
 	// 20,000 marks exceed the size of an argument.
-	b.historyHash = "@" + f.writeFile("hash", "\ufeff"+b.historyHash+lostMark+strings.Repeat(newMark, 20_000)+"\r\n")
+	b.historyHash = "@" + f.writeFile("hash", "\ufeff"+b.historyHash+"\n"+lostMark+strings.Repeat(newMark, 20_000)+"\r\n")
 	accept := b.buildRunArguments("accept", "--unbooked-batch", "2", receiptsFile)
 	f.requireResult(1, "it lacks 1 of the", accept...)
+	f.requireResult(1, "it lacks 1 of the", "bank", "accept", "--state", b.ledger, "--last-batch", "1", "--no-history-hash", "--history-hash", lostMark, receiptsFile)
+
+	// set-keys has not seen the stored marks, so a hash that it printed would erase them.
+	narrowed := cluster.NewCommand(t, "bank", "set-keys", "--state", b.ledger, "--keys", f.writeFile("keys", "key-1")).Run(t)
+	if !strings.Contains(narrowed.Stderr, "the empty batch 3") || regexp.MustCompile(`[0-9a-f]{64}`).MatchString(narrowed.Stdout+narrowed.Stderr) {
+		t.Errorf("the result of set-keys is %+v, expected an empty batch and no history hash", narrowed)
+	}
 
 	// The ledger has listed "booked" after log size 1, so its repeated return has lapsed.
 	b.restoreBackup(backup)
