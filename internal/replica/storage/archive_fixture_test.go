@@ -50,6 +50,11 @@ func getArchiveLimits() limits {
 // newAgedChain returns a chain whose requests have true commitments. Chains of two seeds have records of equal sizes.
 // The entries at keptIndexes, like the one at ceremonyIndex, are no requests.
 func newAgedChain(seed, rulesVersion byte, requestBlockCount int, keptIndexes ...int) *testChain {
+	return newAgedChainWithRulesAt(0, seed, rulesVersion, requestBlockCount, keptIndexes)
+}
+
+// newAgedChainWithRulesAt is newAgedChain with the rules entry at rulesIndex, which is in the first block.
+func newAgedChainWithRulesAt(rulesIndex int, seed, rulesVersion byte, requestBlockCount int, keptIndexes []int) *testChain {
 	chain := &testChain{blocks: make([]testBlock, 1), reference: testonly.New(rfc6962.DefaultHasher)}
 	for height := uint64(1); height <= agedHeight; height++ {
 		block := &protocol.Block{Version: rulesVersion, Height: height, View: height + uint64(seed), TimestampMS: height * 60_000}
@@ -58,7 +63,7 @@ func newAgedChain(seed, rulesVersion byte, requestBlockCount int, keptIndexes ..
 		}
 		next := testBlock{block: protocol.FinalizedBlock{Block: block}, envelopes: [][]byte{}}
 		if height <= uint64(requestBlockCount) {
-			chain.addAgedEnvelope(&next, seed, rulesVersion, keptIndexes)
+			chain.addAgedEnvelope(&next, rulesIndex, seed, rulesVersion, keptIndexes)
 		}
 		next.size = chain.reference.Size()
 		chain.blocks = append(chain.blocks, next)
@@ -66,7 +71,7 @@ func newAgedChain(seed, rulesVersion byte, requestBlockCount int, keptIndexes ..
 	return chain
 }
 
-func (c *testChain) addAgedEnvelope(next *testBlock, seed, rulesVersion byte, keptIndexes []int) {
+func (c *testChain) addAgedEnvelope(next *testBlock, rulesIndex int, seed, rulesVersion byte, keptIndexes []int) {
 	const openingSize = 24
 	var body []byte
 	for i := range agedRequestsPerBlock {
@@ -83,7 +88,7 @@ func (c *testChain) addAgedEnvelope(next *testBlock, seed, rulesVersion byte, ke
 		}
 		entries[i] = Entry{Data: request.Append(nil), RequestID: request.RequestID, Attachment: opening, AttachmentOffset: offset}
 		switch {
-		case index == 0:
+		case index == rulesIndex:
 			entries[i] = newRulesEntry(rulesVersion)
 		case index == ceremonyIndex || slices.Contains(keptIndexes, index):
 			entries[i].Data, entries[i].RequestID = append([]byte{receipt.TypeFirstCeremony}, entries[i].Data[1:]...), nil

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,9 +10,11 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/platform/durable/durabletest"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/internal/replica/storage/idindex"
 	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/suite"
 )
 
 // The operator has moved a table to a large disk, left a symbolic link, and made that disk the archive.
@@ -229,4 +232,39 @@ func TestUnrepairableObjectsDelayNoOtherRepair(t *testing.T) {
 	if corrupt := s.catalog.current.Load().Corrupt; len(corrupt) != len(lost) || slices.Contains(corrupt, repairable) || !s.archiver.isFailing.Load() {
 		t.Errorf("the damaged objects are %v and isFailing is %t at the first pause, expected only %v and true", corrupt, s.archiver.isFailing.Load(), lost)
 	}
+}
+
+// indexOldUUIDsAfterLoss upgrades a store whose first segment of entries is lost, together with its ID lists.
+func indexOldUUIDsAfterLoss(t *testing.T, chain *testChain) (*archivedStore, error) {
+	s := newAgedStore(t, chain)
+	assert.RequireNoError(t, errors.Join(s.Close(), os.RemoveAll(filepath.Join(s.directory, oldUUIDIndexDirectory))))
+	for _, id := range []objectID{{TableChunks, 0}, {tableIDLists, 0}} {
+		assert.RequireNoError(t, os.Remove(filepath.Join(s.bucket.directory, id.getName())))
+	}
+	s.reopen(nil)
+	return s, s.updateOldUUIDIndex()
+}
+
+// Each chunk before the rules is kept. The rules are the last entry of theirs, and the next one is lost.
+func TestLostEntriesDoNotDelayIndexOfKeptOldEntries(t *testing.T) {
+	t.Parallel()
+	s, err := indexOldUUIDsAfterLoss(t, newAgedChainWithRulesAt(2*fanOut-1, 1, protocol.BlockVersion5, agedRequestBlockCount, []int{0}))
+	if err != nil || s.IsIndexingOldUUIDs() || !s.isOldUUIDIndexIntact() {
+		t.Errorf("the index has error %v and IsIndexingOldUUIDs is %t, expected a complete index", err, s.IsIndexingOldUUIDs())
+	}
+	requireCorruptionCount(t, s.Store, 0)
+}
+
+func TestVersion6CanFollowLossOfOldRequests(t *testing.T) {
+	t.Parallel()
+	s, err := indexOldUUIDsAfterLoss(t, newAgedChainWithRulesAt(3*fanOut, 1, protocol.BlockVersion5, agedRequestBlockCount, []int{0}))
+	if s.isOldUUIDIndexIntact() {
+		t.Error("the index counts as complete without the IDs of the lost requests")
+	}
+	suite.ExpectFailure(t, suite.KnownBug{Name: "lost-old-requests-block-version-6"}, func() error {
+		if s.IsIndexingOldUUIDs() {
+			return fmt.Errorf("the store is not ready for version 6: %w", err)
+		}
+		return nil
+	})
 }

@@ -194,6 +194,11 @@ func (x *requestIndex) readPairs(ctx context.Context, target *idindex.Index, rea
 		}
 	}}
 	if err := scan.scanEntries(begin, end); err != nil {
+		if isOldUUIDIndex && begin < x.log.GetLeavingSize() {
+			if pairs, keptErr := x.readKeptOldUUIDs(target, begin, end); keptErr == nil {
+				return pairs, nil
+			}
+		}
 		return nil, err
 	}
 	if entryCount != end-begin {

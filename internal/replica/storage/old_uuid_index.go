@@ -12,6 +12,7 @@ import (
 
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/replica/storage/idindex"
+	"github.com/purlane/custody/receipt"
 )
 
 // An old UUID is the request ID of an entry from before block version 5 that differs from its canonical form. The main
@@ -109,6 +110,21 @@ func (x *requestIndex) updateOldUUIDIndex() error {
 	}
 	x.oldUUIDs.isCurrent.Store(true)
 	return nil
+}
+
+// readKeptOldUUIDs is readPairs for old entries that are all on the disk, as they are in a log without old requests.
+// A scan of leaving entries needs their whole ID list instead, which can be lost.
+func (x *requestIndex) readKeptOldUUIDs(target *idindex.Index, begin, end uint64) (pairs []idindex.Pair, err error) {
+	for index := begin; index < end && !x.hasCanonicalKey(index); index++ {
+		entry, err := x.log.ReadEntry(index)
+		if err != nil {
+			return nil, err
+		}
+		if key := x.getOldUUIDKey(index, receipt.ParseRequestID(entry)); key != nil {
+			pairs = append(pairs, idindex.Pair{Fingerprint: target.ComputeFingerprint(key), Index: index})
+		}
+	}
+	return pairs, nil
 }
 
 // getOldUUIDTarget returns the size to which the index must grow now, and the prefix of the log with which it can
