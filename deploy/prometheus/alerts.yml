@@ -12,7 +12,8 @@ groups:
           summary: "{{ $labels.job }} on {{ $labels.instance }} does not answer."
           runbook: a-server-stops
       - alert: CustodyProcessNotReady
-        expr: custody_ready == 0
+        # A monitor is not ready while it has an alert, which has its own rule.
+        expr: custody_ready == 0 unless on (job, instance) custody_monitor_passes_total
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -16,6 +16,8 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'custody_ready{job="custody-signer", instance="a"}', values: 1x20 0x30}
+      - {series: 'custody_ready{job="custody-monitor", instance="b"}', values: 1x20 0x30}
+      - {series: 'custody_monitor_passes_total{job="custody-monitor", instance="b"}', values: 0+6x51}
     alert_rule_test:
       - {alertname: CustodyProcessNotReady, eval_time: 20m}
       - alertname: CustodyProcessNotReady

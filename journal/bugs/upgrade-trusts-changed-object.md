@@ -15,4 +15,4 @@ A check of the size would find only a truncation, and an immediate scrub would l
 **Cost.** An upgraded party reads the uploads of up to about 30 days at `max_mbit`, which is the whole of a younger archive, and the rest of an unfinished scrub. It is incomplete until then, by default for 56 hours a terabyte.
 It signs meanwhile, and restarts and upgrades need not wait.
 
-**Test.** `TestVerificationsOfEarlierReleaseCountAtUnchangedLocation` has three such cases. I did not repeat the finder's run of 18 minutes.
+**Test.** `TestVerificationsOfEarlierReleaseCountAtUnchangedLocation` has three such cases. The finder's script passed once on real processes: the party repaired the object.

@@ -81,6 +81,9 @@ func TestArchiveOfLastRelease(t *testing.T) {
 	c.KillParties(protocol.NewPartySet(owner, 3))
 	for id, isExpected := range map[protocol.PartyID]bool{owner: false, 3: true} {
 		result := c.newStoreCommand(t, id, "check", "--policy", c.Manifest.PolicyFile).Run(t)
+		if strings.Contains(result.Stdout+result.Stderr, "blocks were not checked") != isExpected {
+			t.Errorf("store check of %s has result %+v, expected a warning about blocks only without an archive", id, result)
+		}
 		if output := result.Stdout + result.Stderr; result.ExitCode != 0 || strings.Contains(output, "1000 messages were not checked") != isExpected {
 			t.Errorf("store check of %s has result %+v, expected a warning about messages only without an archive", id, result)
 		}

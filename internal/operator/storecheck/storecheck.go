@@ -34,7 +34,7 @@ func CheckStore(ctx context.Context, store *storage.Store, policy *receipt.Polic
 		return nil, fmt.Errorf("%w; "+repairAdvice, err)
 	}
 	// A mismatched block also fails the check of its entries, which would schedule no repair.
-	absentCount, err := checkBlocks(ctx, store)
+	absentCount, err := checkBlocks(ctx, store, uncheckedObjectCount == 0)
 	if err != nil {
 		return nil, err
 	}
@@ -185,12 +185,16 @@ func checkUpperNodes(store *storage.Reader, begin, end uint64) ([32]byte, error)
 
 // checkBlocks reads every block, which verifies its checksums, and checks that the blocks form a hash
 // chain. It continues after the first failure, because the repair of mismatched blocks starts at the highest.
-func checkBlocks(ctx context.Context, store *storage.Store) (absentCount uint64, firstErr error) {
+// If isArchiveChecked is true, absentCount omits the blocks that the archive has.
+func checkBlocks(ctx context.Context, store *storage.Store, isArchiveChecked bool) (absentCount uint64, firstErr error) {
 	parent := new(protocol.Digest) // nil after an absent or corrupt block
 	for height := uint64(1); height <= store.GetHeight() && ctx.Err() == nil; height++ {
 		finalized, _, err := store.ReadBlock(height)
 		if errors.Is(err, storage.ErrMessageUnavailable) {
-			absentCount, parent = absentCount+1, nil
+			if !isArchiveChecked || !store.IsBlockInArchive(height) {
+				absentCount++
+			}
+			parent = nil
 			continue
 		} else if err != nil {
 			firstErr, parent = cmp.Or(firstErr, fmt.Errorf("block %d: %w", height, err)), nil

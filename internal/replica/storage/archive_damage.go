@@ -128,3 +128,8 @@ func (s *Store) CheckArchive(ctx context.Context) (uncheckedCount int, firstDama
 	}
 	return uncheckedCount, firstDamage
 }
+
+// IsBlockInArchive reports whether CheckArchive reads the block at height.
+func (s *Store) IsBlockInArchive(height uint64) bool {
+	return s.archiver != nil && s.catalog.current.Load().hasObject(objectID{TableBlocks, height / s.limits.chainSegmentSize})
+}
