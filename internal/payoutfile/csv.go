@@ -91,6 +91,19 @@ func (r *csvReader) readHeader() error {
 	if headerLine, r.separator = r.findHeader(); headerLine == 0 {
 		return fmt.Errorf("%s; %s", r.describeMissingHeader(), acceptedFormats)
 	}
+	names := r.rereadRecord(headerLine, r.separator)
+	for r.headerSize = len(names); isBlank(names[len(names)-1].text); {
+		names = names[:len(names)-1]
+	}
+	for i, name := range names {
+		if _, err := r.addColumn(name.text, i+1); err != nil {
+			return fmt.Errorf("line %d: %w", headerLine, err)
+		} else if r.containsRow(name, r.headerSize) {
+			return fmt.Errorf("line %d: a quoted name in the header holds lines that read as payout rows; remove the stray quote", headerLine)
+		}
+	}
+	// The search for the header has put each record that starts above it in firstLines.
+	headerEndLine := r.line
 	for i, line := range r.firstLines[:headerLine-1] {
 		// Sorting a sheet together with its header moves payouts above it. Such a row may have a stray quote.
 		unquoted, _ := splitRecord(strings.ReplaceAll(line, `"`, "'"), r.separator, nil)
@@ -101,17 +114,7 @@ func (r *csvReader) readHeader() error {
 			r.titles = append(r.titles, title)
 		}
 	}
-	names := r.rereadRecord(headerLine, r.separator)
-	for r.headerSize = len(names); isBlank(names[len(names)-1].text); {
-		names = names[:len(names)-1]
-	}
-	for i, name := range names {
-		if _, err := r.addColumn(name.text, i+1); err != nil {
-			return fmt.Errorf("line %d: %w", headerLine, err)
-		} else if r.containsRow(name) {
-			return fmt.Errorf("line %d: a quoted name in the header holds lines that read as payout rows; remove the stray quote", headerLine)
-		}
-	}
+	r.line = headerEndLine
 	return nil
 }
 
@@ -155,13 +158,36 @@ func (r *csvReader) rereadRecord(line int, separator rune) (record []recordCell)
 	return record
 }
 
-// getMinValueCount returns the least number of values in a payout's row. Its reference may be empty.
+// getMinValueCount returns the number of values that tells a row from a title or a total, whichever columns they are in.
 func (r *csvReader) getMinValueCount() int {
 	return max(minHeaderSize, min(requiredFieldCount, len(r.profile.columns))-1)
 }
 
 func (r *csvReader) mayBePayout(record []recordCell) bool {
-	return countValues(record) >= r.getMinValueCount() && countCells(record, func(text string) bool { return strings.ContainsAny(text, digits) }) > 0
+	hasDigit := countCells(record, func(text string) bool { return strings.ContainsAny(text, digits) }) > 0
+	return hasDigit && countValues(record) >= r.getMinValueCount() || r.hasRequiredValues(record)
+}
+
+// hasRequiredValues reports whether record has a value for each field that a row needs, and a number as its amount.
+// That is true of every valid row, and of one with a mistake such as a wrong IBAN or an ambiguous amount.
+func (r *csvReader) hasRequiredValues(record []recordCell) bool {
+	if len(record) < len(r.columns) {
+		return false
+	}
+	candidate := r.buildRow(0, record)
+	hasValue := func(index int) bool { return !isBlank(candidate.cells[index].value) }
+	for f := range r.profile.fieldCount {
+		isRequired := f < fieldReference || r.profile.isPrivate() && f.isRequiredByScheme()
+		if columns := r.profile.fields[f].columns; isRequired && len(columns) > 0 && !slices.ContainsFunc(columns, hasValue) {
+			return false
+		}
+	}
+	// An invalid field is empty, which is no amount and permits no currency symbol.
+	amount, _ := r.parseField(&candidate, fieldAmount)
+	code, _ := r.parseField(&candidate, fieldCurrency)
+	number, _ := trimCurrency(strings.TrimPrefix(amount, "+"), code)
+	number = strings.TrimPrefix(number, "+")
+	return number != "" && (pointSyntax.MatchString(number) || commaSyntax.MatchString(number))
 }
 
 func (r *csvReader) readRow() (row, error) {
@@ -210,7 +236,9 @@ func (r *csvReader) checkRecord(record []recordCell) (column int, err error) {
 	if countValues(record) < min(r.getMinValueCount(), namedCount-1) && countCells(record, isSum) > 0 {
 		return 0, errTotalsRow
 	}
-	if i := slices.IndexFunc(record, r.containsRow); i >= 0 {
+	// The header may have blank cells at its end that the rows lack.
+	rowSize := min(max(len(record), namedCount), r.headerSize)
+	if i := slices.IndexFunc(record, func(c recordCell) bool { return r.containsRow(c, rowSize) }); i >= 0 {
 		return i + 1, fmt.Errorf("a quoted field extends to line %d and holds lines that read as payout rows; remove the stray quote or ditto mark", r.line)
 	}
 	// Even an empty extra field may come from a separator inside a value.
@@ -230,14 +258,14 @@ func (r *csvReader) checkRecord(record []recordCell) (column int, err error) {
 	return 0, nil
 }
 
-// containsRow reports whether c runs from a column of one row to the same column of a later
-// row. It then holds a cell of every other column, and so a currency if the rows have one.
-func (r *csvReader) containsRow(c recordCell) bool {
-	if !strings.Contains(c.text, "\n") || strings.Count(c.text, string(r.separator)) < min(requiredFieldCount, r.headerSize)-1 {
+// containsRow reports whether c runs from a column of one row to the same column of a later row, where each
+// row has rowSize cells. It then holds a cell of every other column, and so a currency if the rows have one.
+func (r *csvReader) containsRow(c recordCell, rowSize int) bool {
+	if !strings.Contains(c.text, "\n") || strings.Count(c.text, string(r.separator)) < min(requiredFieldCount, rowSize)-1 {
 		return false
 	}
 	if len(r.profile.fields[fieldCurrency].columns) == 0 {
-		return strings.Count(c.text, string(r.separator)) >= r.headerSize-1
+		return strings.Count(c.text, string(r.separator)) >= rowSize-1
 	}
 	parts := strings.FieldsFunc(c.text, func(character rune) bool { return character == r.separator || character == '\n' })
 	return slices.ContainsFunc(parts, func(part string) bool {

@@ -32,6 +32,8 @@ type column struct {
 	isIgnored, hasAccounts, hasBankCodes bool
 	// fields holds those that use the column.
 	fields []field
+	// isWholeField means that a field is exactly this column. A longer template may omit a cell, or join different cells into equal text.
+	isWholeField bool
 
 	// The remaining fields describe the values of an extra column that are not empty. Only the validator writes them.
 	valueCount int
@@ -71,7 +73,7 @@ type row struct {
 	cells []cell
 	// record is set for CSV.
 	record []recordCell
-	// unsignedHash covers the cells of the columns that no field uses, ignored ones too, in any order.
+	// unsignedHash covers the cells of the columns without isWholeField, ignored ones too, in any order.
 	unsignedHash uint64
 	// isUnterminated means that the file ends inside the row's last cell.
 	isUnterminated bool
@@ -81,7 +83,7 @@ func (r *row) addCell(column *column, value string) {
 	if column.index >= 0 {
 		r.cells[column.index] = cell{column, value}
 	}
-	if len(column.fields) > 0 {
+	if column.isWholeField {
 		return
 	}
 	if value = strings.TrimFunc(value, isPadding); value != "" && value != "[]" && value != "{}" {
@@ -131,6 +133,7 @@ func (l *layout) addColumn(name string, position int) (*column, error) {
 		c.index = -1
 	}
 	c.fields = l.profile.listFields(c.index)
+	c.isWholeField = slices.ContainsFunc(c.fields, func(f field) bool { return l.profile.fields[f].isOneColumn() })
 	c.hasAccounts, c.hasBankCodes = findField(name) == int(fieldAccount), lint.IsBankCodeName(name)
 	l.columns = append(l.columns, c)
 	return c, nil
