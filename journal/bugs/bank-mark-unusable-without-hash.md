@@ -12,6 +12,8 @@ Status: fixed. Rank 1.
 
 A file for `--history-hash @FILE` may now also have each mark on a line of its own.
 
+The finder's scripts for the first and the third way pass. That for the second stops, because it finds no hash to store.
+
 **Left.** `bank export` takes no hash, so it exports a restored ledger's batch although `accept` has just refused to list it. The guide exports only what a run has listed.
 
 **Test.** `TestSuccessorWithoutAHashChecksTheMarks`, `TestRepeatedReturnThatResemblesTheImportKeepsItsMark` and `TestMarksStopARestoredLedgerInAQuietLog`.

@@ -14,6 +14,7 @@ import (
 	"syscall"
 
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/platform/durable"
 )
 
 // Names of files in a party's or a gateway's directory.
@@ -26,7 +27,6 @@ const (
 )
 
 const (
-	directoryMode = 0o700
 	groupReadMode = 0o040
 	// nextDirectoryName is where a party keeps the secrets that will replace those beside it.
 	nextDirectoryName = "next"
@@ -116,5 +116,5 @@ func CreatePublicFile(path string, data []byte) error {
 	return config.CreateFile(path, data, config.PublicMode)
 }
 
-// CreateDirectory creates a directory that only its owner can read, unless it exists.
-func CreateDirectory(path string) error { return os.MkdirAll(path, directoryMode) }
+// CreateDirectory durably creates a directory that only its owner can read, unless it exists.
+func CreateDirectory(path string) error { return durable.CreateDirectory(path) }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/platform/durable/durabletest"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -28,5 +29,15 @@ func TestNextSecretKeepsTheGroupAccessOfItsPredecessor(t *testing.T) {
 		if group := int(info.Sys().(*syscall.Stat_t).Gid); info.Mode() != expectedMode || expectedMode == 0o640 && group != serviceGroup {
 			t.Errorf("%s has mode %v and group %d, expected mode %v", path, info.Mode(), group, expectedMode)
 		}
+	}
+}
+
+func TestSecretsInANewDirectorySurviveAPowerLoss(t *testing.T) {
+	disk := durabletest.NewDisk(t, 0)
+	directory := filepath.Join(disk.Directory, "party", "next")
+	assert.RequireNoError(t, CreateSecrets(directory, []config.Role{config.RoleSigner}, ""))
+	disk.Restart(durabletest.LoseAllWrites)
+	if _, err := os.Stat(GetSecretPath(directory, config.RoleSigner)); err != nil {
+		t.Errorf("after a power loss, the secret has the error %v", err)
 	}
 }

@@ -86,7 +86,9 @@ func (r *Relay) serveCeremonies(conn *transport.Conn, meter *ceremonyMeter) erro
 			if conn.SendWait(feed) != nil {
 				return
 			}
-			r.saveFeedCheckpoint(feed)
+			if meter == nil {
+				r.saveFeedCheckpoint(feed)
+			}
 		}
 	})
 	for {

@@ -135,3 +135,28 @@ func TestAllConnectionsOfAnotherPartysSignerAreCharged(t *testing.T) {
 		t.Errorf("%d messages are charged, expected %d", messageCount, connectionCount)
 	}
 }
+
+func TestAnotherPartysSignerCausesNoWrite(t *testing.T) {
+	log := relaytest.NewLog(t, 0)
+	log.RunCeremonies()
+	config, saves := log.NewRelayConfig(), new(atomic.Int32)
+	config.TransferBudget, config.SaveCheckpoint = &steppedBudget{t: t, turns: make(chan struct{}), charges: make(chan int, 4)}, func(*wire.Checkpoint) { saves.Add(1) }
+	close(config.TransferBudget.(*steppedBudget).turns)
+	served := relay.New(config)
+	for _, serve := range []func(*transport.Conn){func(conn *transport.Conn) { served.ServeOtherPendingSigner(conn, 7) }, served.ServePendingSigner} {
+		if saves.Load() != 0 {
+			t.Fatal("the feed of another party's signer has saved a checkpoint")
+		}
+		conn := assert.RequireValue(relaytest.NewIdentity(t, log.Secrets(7).SignerKey).Dial(t.Context(), relaytest.ServeConnections(t, log.Secrets(1).ReplicaKey, serve), transport.LaneSigner))
+		conn.Send(&wire.SignerHello{Purpose: wire.SignerHello_PURPOSE_CEREMONY})
+		// The second feed follows the save of the first.
+		for range 2 {
+			conn.Send(&wire.CeremonyUpdate{Body: &wire.CeremonyUpdate_Request{Request: new(wire.CeremonyFeedRequest)}})
+			assert.RequireNoError(t, conn.Receive(new(wire.CeremonyFeed)))
+		}
+		conn.Close()
+	}
+	if saves.Load() == 0 {
+		t.Error("the feed of the party's own signer has saved no checkpoint")
+	}
+}
