@@ -43,6 +43,7 @@ func (b *testBank) listExportedIDs(number int) []exportedIDs {
 
 func (b *testBank) readReturnFile(text string) (requestIDs []string, err error) {
 	err = b.useLedger(func(ledger *Ledger) (err error) {
+		assert.RequireNoError(b.t, ledger.CheckHistory(AcceptOptions{LastBatch: ledger.GetLastBatch(), HasNoHistoryHash: true}))
 		requestIDs, err = ledger.ReadReturnFile(strings.NewReader(text))
 		return err
 	})

@@ -159,26 +159,42 @@ func parseHistoryDigits(number int, text string, isAbsenceStated bool) ([]byte, 
 	return hash, nil
 }
 
-// recordLastBooked compares the payment system's history with the ledger's, and records what options states about it.
+// compareHistoryHash compares the payment system's history with the ledger's, and returns the marks that follow its hash.
 // It requires that verifyBatches accepts options.LastBatch.
-func (l *Ledger) recordLastBooked(options *AcceptOptions) error {
+func (l *Ledger) compareHistoryHash(options *AcceptOptions) (returnMarks, error) {
 	number, actual := options.LastBatch, l.getHistoryDigits(options.LastBatch)
 	expected, marks, err := parseHistoryHash(number, options.HistoryHash, options.HasNoHistoryHash)
-	if number > 0 && actual == "" && !options.HasNoHistoryHash {
-		return cmp.Or(l.checkReturnMarks(marks), marks.addAdvice(fmt.Errorf("this successor ledger was created without a history hash, so it cannot check that of batch %d; "+
+	switch {
+	case number > 0 && actual == "" && !options.HasNoHistoryHash:
+		return nil, cmp.Or(l.checkReturnMarks(marks), marks.addAdvice(fmt.Errorf("this successor ledger was created without a history hash, so it cannot check that of batch %d; "+
 			"create it again with --history-hash, or check yourself that its import is complete and pass --no-history-hash until a later batch is booked", number)))
-	}
-	switch {
-	case err != nil:
-		return err
 	case expected != nil && hex.EncodeToString(expected) != actual:
-		return newDamagedError("the payment system's batch %d has another history hash than the journal's", number)
+		return nil, newDamagedError("the payment system's batch %d has another history hash than the journal's", number)
 	}
-	if err := l.checkReturnMarks(marks); err != nil {
+	return marks, err
+}
+
+// CheckHistory fails unless the ledger has every batch that the payment system has booked. It reads only LastBatch, HistoryHash
+// and HasNoHistoryHash of options, and writes nothing. Until Close, ReadReturnFile then takes returns without the exported InstrId.
+func (l *Ledger) CheckHistory(options AcceptOptions) error {
+	err := l.verifyBatches(options.LastBatch)
+	if err == nil {
+		_, err = l.compareHistoryHash(&options)
+	}
+	l.isHistoryChecked = err == nil
+	return err
+}
+
+// recordLastBooked checks the payment system's hash and marks, and records what options states about its history.
+// It requires that verifyBatches accepts options.LastBatch.
+func (l *Ledger) recordLastBooked(options *AcceptOptions) error {
+	marks, err := l.compareHistoryHash(options)
+	if err := cmp.Or(err, l.checkReturnMarks(marks)); err != nil {
 		return err
 	}
+	number := options.LastBatch
 	switch {
-	case expected == nil && number > 0:
+	case options.HasNoHistoryHash && number > 0:
 		return l.commitRecords(record{LastBooked: number, HasNoHistoryHash: true})
 	case number > l.lastBooked:
 		return l.commitRecords(record{LastBooked: number})

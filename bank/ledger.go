@@ -55,6 +55,8 @@ type Ledger struct {
 	// err is the first failed write of the journal. It leaves the state on disk
 	// unknown, so every later call fails.
 	err error
+	// isHistoryChecked means that the last CheckHistory has succeeded.
+	isHistoryChecked bool
 
 	// getTime, fetchState and openLog are the ledger's only inputs besides its files.
 	getTime    func() time.Time

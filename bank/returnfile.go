@@ -2,6 +2,7 @@ package bank
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 
@@ -14,6 +15,7 @@ const returnChunkSize = 256
 
 // ReadReturnFile returns the request IDs of the payouts that an ISO 20022 pacs.004 document returns,
 // for RecordReturns. It fails unless each transaction proves which accepted payout came back, and that no copy of it stays paid.
+// A transaction without the exported InstrId requires CheckHistory first, because a rolled-back ledger may lack the payout that it means.
 func (l *Ledger) ReadReturnFile(input io.Reader) (requestIDs []string, err error) {
 	if err := l.updateIndex(); err != nil {
 		return nil, err
@@ -49,6 +51,9 @@ func (l *Ledger) ReadReturnFile(input io.Reader) (requestIDs []string, err error
 	startChunk()
 	if err = cmp.Or(tasks.Wait(), err); err == nil && len(quotedIDs.sizes) > 0 {
 		err = matcher.checkUnambiguous(quotedIDs)
+	}
+	if err == nil && len(quotedIDs.sizes) > 0 && !l.isHistoryChecked {
+		err = errors.New("a return lacks the exported InstrId, so a restored ledger could take it for that of an earlier payout; pass the payment system's --last-batch and --history-hash")
 	}
 	if err != nil {
 		return nil, l.index.discardIfCorrupt(err)

@@ -17,8 +17,11 @@ type bankReturnCommand struct {
 	Ledger  ledgerFlags `embed:""`
 	LogSize uint64      `placeholder:"N" help:"Only to repeat returns after a restore: the log size that this command printed for them. The ledger may then lack a payout, and never pays it."`
 	epochURLFlags
-	File       string   `placeholder:"FILE" help:"An ISO 20022 pacs.004 file with the returns, in place of request IDs. All of them are recorded, or none."`
-	RequestIDs []string `arg:"" optional:"" name:"request-id" help:"The request IDs of the payouts."`
+	File          string          `placeholder:"FILE" help:"An ISO 20022 pacs.004 file with the returns, in place of request IDs. All of them are recorded, or none."`
+	LastBatch     *int            `placeholder:"N" help:"The last batch that the payment system has taken, as for accept. A file needs it if a return lacks the exported InstrId."`
+	HistoryHash   historyHashFlag `placeholder:"HEX" help:"The stored history hash of that batch, as for accept."`
+	NoHistoryHash bool            `help:"State that the payment system has stored no hash of that batch."`
+	RequestIDs    []string        `arg:"" optional:"" name:"request-id" help:"The request IDs of the payouts."`
 }
 
 func (c *bankReturnCommand) readFile(ctx context.Context, ledger *bank.Ledger) ([]string, error) {
@@ -38,11 +41,19 @@ func (c *bankReturnCommand) Run(ctx context.Context) error {
 	if (c.File == "") == (len(c.RequestIDs) == 0) {
 		return errors.New("expected either request IDs or --file")
 	}
+	if c.LastBatch == nil && (c.HistoryHash != "" || c.NoHistoryHash) {
+		return errors.New("--history-hash and --no-history-hash need --last-batch")
+	}
 	ledger, err := bank.Open(c.Ledger.State)
 	if err != nil {
 		return err
 	}
 	defer ledger.Close()
+	if c.LastBatch != nil {
+		if err := ledger.CheckHistory(bank.AcceptOptions{LastBatch: *c.LastBatch, HistoryHash: string(c.HistoryHash), HasNoHistoryHash: c.NoHistoryHash}); err != nil {
+			return fmt.Errorf("no return is recorded: %w", err)
+		}
+	}
 	if c.File != "" {
 		if c.RequestIDs, err = c.readFile(ctx, ledger); err != nil {
 			return err

@@ -99,7 +99,7 @@ func BenchmarkFiles(b *testing.B) {
 				writeRows(b, filepath.Join(directory, "returns"), header, footer, func(row int) string {
 					return isotest.FormatReturn("", formatEndToEndID(prefix, row), formatAmount(row))
 				})
-				measureCommand("return", `exec "$0" bank return --state ledger --file returns >/dev/null`)
+				measureCommand("return", `exec "$0" bank return --state ledger --last-batch 0 --file returns >/dev/null`)
 			}
 			b.Log(report)
 			for _, name := range []string{"receipts", "ledger"} {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -32,7 +33,7 @@ func checkInitiationGoesThroughClusterAndLedger(t *testing.T, p *platform) {
 
 	returnFile := func(expectedCode int, amount string) string {
 		name := p.writeFile("returns.xml", []byte(isotest.FormatReturns(isotest.FormatReturn("", "run-1", amount))))
-		result := p.runCommand([]int{expectedCode}, "bank", "return", "--state", "ledger", "--file", name)
+		result := p.runCommand([]int{expectedCode}, "bank", "return", "--state", "ledger", "--last-batch", strconv.Itoa(len(p.listBatches())), "--file", name)
 		return result.Stdout + result.Stderr
 	}
 	first, _, _ := bytes.Cut(batch, []byte("\n"))
@@ -47,6 +48,12 @@ func checkInitiationGoesThroughClusterAndLedger(t *testing.T, p *platform) {
 		t.Errorf("a partial return gives %q", output)
 	}
 	replacePayout("too-early", 2)
+	// The ledger may be an old backup, which lacks the payout that a return without the InstrId means.
+	unproven := []string{"bank", "return", "--state", "ledger", "--file", p.writeFile("unproven.xml", []byte(isotest.FormatReturns(isotest.FormatReturn("", "run-1", "12.50"))))}
+	p.requireErrorText(p.runCommand([]int{1}, unproven...), "pass the payment system's --last-batch")
+	p.requireErrorText(p.runCommand([]int{1}, append(unproven, "--last-batch", "2", "--history-hash", strings.Repeat("0", 64))...), "rolled back")
+	// The payment system's stand-in adds no hash to a number with a leading zero.
+	p.requireErrorText(p.runCommand([]int{1}, append(unproven, "--last-batch", "01", "--history-hash", strings.Repeat("0", 64))...), "another history hash")
 	returnFile(0, "12.50")
 	replacePayout("again", 0)
 	// The replacement has the same end_to_end_id, so the old file must not return it too.

@@ -44,7 +44,8 @@ func TestNewKeyIsPaidMonitoredAndReconciledByItsNamespace(t *testing.T) {
 	}
 
 	p.callGateway([]int{0}, "sign", "--out", "receipts", payouts)
-	p.acceptReceipt("receipts", 0)
+	// This run also lists the empty batch that set-keys has written.
+	p.runCommand([]int{0}, "bank", "accept", "--state", "ledger", "--last-batch", "0", "receipts")
 	p.requireEachDebtPaidOnce()
 	requireOutput(p.runCommand([]int{0}, "lookup", policy, debt.RequestID), "key        merchant-new")
 	p.runCommand([]int{0}, "sign", "--dry-run", policy, payouts)

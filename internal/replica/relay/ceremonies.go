@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,6 +25,8 @@ const (
 	maxFeedBytes   = 4 << 20
 	// maxMeteredFeedBytes keeps small what each connection of another party's signer can leave unread.
 	maxMeteredFeedBytes = 256 << 10
+	// maxMeteredConnections lets one such signer redial. More could collect their charged feeds, and read them in one burst.
+	maxMeteredConnections = 2
 )
 
 // TransferBudget limits what the replica sends beside its live traffic. All pending members are requester 0.
@@ -37,6 +40,20 @@ type ceremonyMeter struct {
 	budget TransferBudget
 	// mutex lets each step wait for the charge of the previous one.
 	mutex sync.Mutex
+
+	connsMutex sync.Mutex // guards conns
+	// conns has the newest connections, the oldest first.
+	conns []*transport.Conn
+}
+
+// addConnection closes the oldest open connection beyond maxMeteredConnections.
+func (m *ceremonyMeter) addConnection(conn *transport.Conn) {
+	m.connsMutex.Lock()
+	defer m.connsMutex.Unlock()
+	m.conns = append(slices.DeleteFunc(m.conns, func(old *transport.Conn) bool { return old.Context().Err() != nil }), conn)
+	if len(m.conns) > maxMeteredConnections {
+		m.conns[0].Close()
+	}
 }
 
 func (m *ceremonyMeter) getFeedByteLimit() int {

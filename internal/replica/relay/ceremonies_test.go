@@ -94,7 +94,7 @@ func (s largeRecordStore) ReadRecords(indexes []uint64) ([]storage.Record, error
 }
 
 func TestAllConnectionsOfAnotherPartysSignerAreCharged(t *testing.T) {
-	const connectionCount, messageSize = 16, 100
+	const connectionCount, messageSize = 2, 100
 	log := relaytest.NewLog(t, 1)
 	log.RunCeremonies()
 	config, budget := log.NewRelayConfig(), &steppedBudget{t: t, turns: make(chan struct{}), charges: make(chan int, 2*connectionCount)}
@@ -158,5 +158,31 @@ func TestAnotherPartysSignerCausesNoWrite(t *testing.T) {
 	}
 	if saves.Load() == 0 {
 		t.Error("the feed of the party's own signer has saved no checkpoint")
+	}
+}
+
+func TestAnotherPartysSignerKeepsItsTwoNewestConnections(t *testing.T) {
+	log := relaytest.NewLog(t, 0)
+	log.RunCeremonies()
+	config, budget := log.NewRelayConfig(), &steppedBudget{t: t, turns: make(chan struct{}), charges: make(chan int, 16)}
+	close(budget.turns)
+	config.TransferBudget = budget
+	served := relay.New(config)
+	endpoint := relaytest.ServeConnections(t, log.Secrets(1).ReplicaKey, func(conn *transport.Conn) { served.ServeOtherPendingSigner(conn, 7) })
+	fetchFeed := func(conn *transport.Conn) error {
+		conn.Send(&wire.CeremonyUpdate{Body: &wire.CeremonyUpdate_Request{Request: new(wire.CeremonyFeedRequest)}})
+		return conn.Receive(new(wire.CeremonyFeed))
+	}
+	conns := make([]*transport.Conn, 4)
+	for index := range conns {
+		conns[index] = assert.RequireValue(relaytest.NewIdentity(t, log.Secrets(7).SignerKey).Dial(t.Context(), endpoint, transport.LaneSigner))
+		defer conns[index].Close()
+		conns[index].Send(&wire.SignerHello{Purpose: wire.SignerHello_PURPOSE_CEREMONY})
+		assert.RequireNoError(t, fetchFeed(conns[index]))
+	}
+	for index, conn := range conns {
+		if err := fetchFeed(conn); (err == nil) != (index >= 2) {
+			t.Errorf("connection %d of 4 has the error %v, expected only the last two to be served", index+1, err)
+		}
 	}
 }

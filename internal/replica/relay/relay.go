@@ -148,7 +148,9 @@ func (r *Relay) ServePendingSigner(conn *transport.Conn) { r.serveSigner(conn, f
 
 // ServeOtherPendingSigner is ServePendingSigner for a signer of another party, within Config.TransferBudget.
 func (r *Relay) ServeOtherPendingSigner(conn *transport.Conn, party protocol.PartyID) {
-	r.serveSigner(conn, false, r.ceremonyMeters[party-1])
+	meter := r.ceremonyMeters[party-1]
+	meter.addConnection(conn)
+	r.serveSigner(conn, false, meter)
 }
 
 func (r *Relay) serveSigner(conn *transport.Conn, maySign bool, meter *ceremonyMeter) {
