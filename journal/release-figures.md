@@ -82,3 +82,27 @@ The check of old IDs counts a refusal and a wrong answer alike, so the failed ru
 
 A lack of CPU time does reproduce that failure. `BenchmarkRejoin` ran at 10^7 entries on four cores, beside 3, 7, 11 and 15 busy loops, and 215, 184, 503 and 394 of 1,200 calls with old IDs failed.
 The errors that were read were all `overloaded`, and no call returned a wrong receipt. That makes refusals the likely cause of the lost errors too, but does not prove it.
+
+## Against the fifth version
+
+`de5420b3` alternated with two later commits, three rounds each, on two machines of the same kind. The fault scenarios ran two at once, on 16 cores each. No run had a wrong answer.
+"Wait" is the time for which the machine's cores waited for the host in the whole round, which took 205 to 249 s. A load has its p50 and p99, and a scenario its worst window.
+
+| Round | Commit | Wait, s | 12,000/s | 40,000/s | 90,000/s: answers/s, their p99, µs each | `kill` | `forge` | `stall` | `disjoint` | `random` | `return-15s` |
+|---|---|--:|---|---|---|--:|--:|--:|--:|--:|--:|
+| 1 | `de5420b3` | 1,537 | 213, **17,502 misses** | **64,080 misses** | 30,352, 1,131, 418 | 1,237 | 955 | 1,752 | 1,805 | 1,262 | 1,735 |
+| 1 | `b7126b01` | 888 | 159, 223 | **62,460 misses** | 36,666, 2,159, 451 | 974 | 955 | 526 | 1,142 | 1,177 | 1,634 |
+| 2 | `de5420b3` | 404 | 158, 223 | 278, 882 | 54,566, 1,044, 343 | 654 | 542 | 427 | 806 | 1,055 | 1,770 |
+| 2 | `b7126b01` | 2 | 150, 206 | 257, 610 | 62,687, 1,936, 331 | 292 | 240 | 367 | 965 | 1,024 | 1,450 |
+| 3 | `de5420b3` | 2 | 149, 208 | 244, 610 | 74,759, 918, 281 | 242 | 237 | 360 | 847 | 955 | 1,540 |
+| 3 | `b7126b01` | 1,360 | 147, 202 | 273, 661 | 70,804, 1,408, 298 | **10,373 misses** | 1,014 | **36,480 misses** | **27,216 misses** | 1,955 | **3,090** |
+| 4 | `de5420b3` | 107 | 152, 217 | 278, 1,213 | 72,098, 856, 277 | 310 | 257 | 371 | 831 | 1,177 | 1,667 |
+| 4 | `b5715085` | 142 | 150, 210 | 273, 667 | 58,100, 1,701, 341 | 316 | 249 | 629 | 936 | 1,034 | 1,436 |
+| 5 | `de5420b3` | 3 | 150, 213 | 257, 674 | 75,506, 1,394, 278 | 307 | 298 | 336 | 882 | 1,237 | 1,586 |
+| 5 | `b5715085` | 26 | 150, 204 | 262, 635 | 67,094, 1,494, 308 | 304 | 235 | 386 | 1,004 | 1,120 | 1,465 |
+| 6 | `de5420b3` | 599 | 252, 1,618 | **119,560 misses** | 49,748, 1,380, 328 | 320 | 254 | 379 | 856 | 1,098 | 1,586 |
+| 6 | `b5715085` | 275 | 149, 208 | 273, 520 | 62,436, 1,555, 319 | **9,498 misses** | 723 | 531 | 1,098 | 1,098 | 1,540 |
+
+The host's load came in phases, so the versions did not meet the same conditions. In round 6, 561 s of the release's steal time fell on its three loads, and 249 s of the later commit's on its first four scenarios. My filter did not keep the errors of the misses.
+
+Two differences also show on a quiet host. In an overload, the later commits answer 5 to 23% less, and later. With disjoint pairs they change the term 9 to 14 times instead of 4 or 5, and the worst window is about 120 ms longer.

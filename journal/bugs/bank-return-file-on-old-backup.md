@@ -14,4 +14,4 @@ A warning in the later error about the rollback was rejected, since nothing woul
 
 **Cost.** A bank's job for such files needs two more options. Scripts that read such a file must be adapted in the same way, and so were the two tests that do.
 
-**Test.** `checkInitiationGoesThroughClusterAndLedger` in `test/e2e` requires the refusal without the options, for a later batch, and for another hash.
+**Test.** `TestProcedures` (`checkInitiationGoesThroughClusterAndLedger`) requires the refusal without the options, for a later batch, and for another hash.
