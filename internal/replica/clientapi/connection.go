@@ -39,10 +39,8 @@ func (c *connection) receiveRequests() error {
 		if err := c.conn.Receive(request); err != nil {
 			return err
 		}
-		if c.isUnpaid(request) {
-			if err := c.group.unpaid.waitForTurn(c.conn.Context()); err != nil {
-				return err
-			}
+		if err := c.group.unpaid.waitForTurn(c.conn.Context(), c.isUnpaid(request)); err != nil {
+			return err
 		}
 		// The client reconnects, and so gets the rights and limits that now apply.
 		if c.server.findActiveSubmitter(c.conn.GetPeerKey()) != c.submitterID {
@@ -68,10 +66,13 @@ func (c *connection) handleRequest(request *wire.ClientRequest) error {
 	case *wire.ClientRequest_Submit:
 		c.releaseSubmission(body.Submit.SubmissionId)
 		if err := c.openSubmission(body.Submit); err != nil {
+			c.chargeUnpaid()
 			c.conn.Send(c.buildFailure(body.Submit.SubmissionId, err))
 		}
 	case *wire.ClientRequest_Release:
-		c.releaseSubmission(body.Release)
+		if !c.releaseSubmission(body.Release) {
+			c.chargeUnpaid()
+		}
 	case *wire.ClientRequest_KeyQuery:
 		return c.sendKeys(body.KeyQuery)
 	case *wire.ClientRequest_PoolDepth:

@@ -30,6 +30,8 @@ type decision struct {
 	applyDelay time.Duration
 	// readCount is that of relay.Submission.SetOutcome.
 	readCount atomic.Int64
+	// wasRequested is set by recordRequest. Outcomes.mutex guards it.
+	wasRequested bool
 }
 
 // decisionQueue holds the decisions of one submitter in block order.
@@ -145,6 +147,19 @@ func estimateSize(outcome *state.Outcome) int {
 		size += len(refusal.Detail) + len(refusal.LoggedRequestId)
 	}
 	return size
+}
+
+// recordRequest precedes the addWaiter of a submission, and reports whether an earlier one had the same envelope.
+// The first request for a known decision is no repetition, because a client's copy can arrive after a peer's.
+func (o *Outcomes) recordRequest(digest protocol.Digest) (isRepeated bool) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if known := o.decisions[digest]; known != nil {
+		isRepeated, known.wasRequested = known.wasRequested, true
+		return isRepeated
+	}
+	_, isAbandoned := o.abandoned[digest]
+	return isAbandoned || len(o.waiters[digest]) > 0
 }
 
 // addWaiter returns a channel that holds, or will receive, the envelope's decision.

@@ -116,7 +116,7 @@ type connectionGroup struct {
 	conns       []*transport.Conn // oldest first
 	submits     *semaphore.Weighted
 	derivedKeys *rate.Limiter
-	unpaid      unpaidLimiter
+	unpaid      *unpaidLimiter
 }
 
 func newConnectionGroup() *connectionGroup {
@@ -182,6 +182,7 @@ func (s *Server) ServeConnection(conn *transport.Conn) {
 		})
 		// No party has a name with a slash.
 		c.coordinator = s.config.Relay.AddCoordinator(conn, "submitter/"+c.submitterID)
+		c.coordinator.OnUnpaidRefusal = c.chargeUnpaid
 		defer c.coordinator.Close()
 		c.credits = s.window.AddClient(c.submitterID)
 		defer c.credits.Close()

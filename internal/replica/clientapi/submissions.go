@@ -39,6 +39,10 @@ type submission struct {
 	id       uint64
 	envelope *protocol.Envelope
 	cancel   context.CancelCauseFunc
+	// decided and stopWaiting are those of Outcomes.addWaiter, and isRepeated that of Outcomes.recordRequest.
+	decided     <-chan *decision
+	stopWaiting func()
+	isRepeated  bool
 	// signing and ticket are nil unless the envelope is an unrevoked submitter's.
 	signing *relay.Submission
 	ticket  *credit.Ticket
@@ -107,6 +111,10 @@ func (c *connection) openSubmission(submit *wire.Submit) error {
 	ctx, cancel := context.WithCancelCause(c.conn.Context())
 	opened := &submission{id: submit.SubmissionId, envelope: envelope, cancel: cancel, yielded: make(chan struct{}), previousYielded: c.lastYielded}
 	c.lastYielded = opened.yielded
+	if opened.isRepeated = c.server.config.Outcomes.recordRequest(envelope.Digest); opened.isRepeated {
+		c.chargeUnpaid()
+	}
+	opened.decided, opened.stopWaiting = c.server.config.Outcomes.addWaiter(envelope.Digest)
 	if c.submitterID != "" && envelope.Kind.HasSubmitter() {
 		paidSize := computePaidSize(envelope, submit.ResponseByteCount)
 		opened.ticket = c.credits.OpenTicket(time.Now(), len(envelope.Requests), paidSize)
@@ -155,6 +163,9 @@ func (c *connection) runSubmission(ctx context.Context, running *submission) *wi
 		if errors.Is(err, errReleased) || c.conn.Context().Err() != nil {
 			return nil
 		}
+		if !running.isRepeated {
+			c.chargeUnpaid()
+		}
 		return c.buildFailure(running.id, err)
 	}
 	c.server.config.OrderSeconds.Observe(time.Since(start).Seconds())
@@ -176,8 +187,8 @@ func (c *connection) runSubmission(ctx context.Context, running *submission) *wi
 // obtainDecision gets the envelope ordered, unless the finalized state already decides it.
 func (c *connection) obtainDecision(ctx context.Context, running *submission, timeout *time.Timer) (*decision, error) {
 	config, envelope := &c.server.config, running.envelope
-	decided, stopWaiting := config.Outcomes.addWaiter(envelope.Digest)
-	defer stopWaiting()
+	decided := running.decided
+	defer running.stopWaiting()
 	if err := c.yieldToOthers(ctx, running, decided); err != nil {
 		return nil, err
 	}
@@ -262,13 +273,15 @@ func formatReasonLabel(reason wire.Failure_Reason) string {
 }
 
 // releaseSubmission ends the submission with the given ID, if it is open, without a response.
-func (c *connection) releaseSubmission(id uint64) {
+func (c *connection) releaseSubmission(id uint64) (wasOpen bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if released := c.submissions[id]; released != nil {
+	released := c.submissions[id]
+	if released != nil {
 		delete(c.submissions, id)
 		released.cancel(errReleased)
 	}
+	return released != nil
 }
 
 func (c *connection) findSigningSubmission(id uint64) *relay.Submission {

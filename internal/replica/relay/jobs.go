@@ -322,6 +322,8 @@ func (j *job) sendRefusal(refusal error) {
 		<-j.answered
 	case j.signer != nil:
 		j.signer.conn.Send(&wire.SignerCommand{Body: &wire.SignerCommand_Discard{Discard: j.nonces}})
+	case j.coordinator.OnUnpaidRefusal != nil:
+		j.coordinator.OnUnpaidRefusal()
 	}
 }
 

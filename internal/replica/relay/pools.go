@@ -33,6 +33,9 @@ type account struct {
 // Coordinator is the pools and jobs of one connection. Only the goroutine that
 // receives on the connection calls its methods.
 type Coordinator struct {
+	// OnUnpaidRefusal, unless nil, is called by any goroutine for each refused job that has spent no nonce. Set it before StartJob.
+	OnUnpaidRefusal func()
+
 	relay   *Relay
 	conn    *transport.Conn
 	account *account
