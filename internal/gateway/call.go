@@ -135,8 +135,12 @@ func (c *call) admitCall(resultCount int, decodeErr error) error {
 		return c.discardBody(err)
 	}
 	if limiter := findLimiter(c.request); limiter != nil {
+		admitBatch := limiter.AdmitBatch
+		if c.isLookupBatch {
+			admitBatch = limiter.AdmitLookupBatch
+		}
 		var isAdmitted bool
-		if c.permitWait, isAdmitted = limiter.AdmitBatch(c.request.Context(), resultCount, c.permitWait); !isAdmitted {
+		if c.permitWait, isAdmitted = admitBatch(c.request.Context(), resultCount, c.permitWait); !isAdmitted {
 			return errBacklog
 		}
 	}

@@ -251,7 +251,7 @@ func (h *Handler) serveRoute(matched *route, c *call) error {
 	if problem := c.signer.refuseRequest(c.signer.token.CheckRoutes(matched.group)); problem != nil {
 		return c.discardBody(problem)
 	}
-	c.callers, c.group = h.callers, matched.group
+	c.callers, c.group, c.isLookupBatch = h.callers, matched.group, matched == &lookupsRoute
 	if err := c.openCall(); err != nil {
 		return err
 	}

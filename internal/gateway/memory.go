@@ -16,6 +16,8 @@ const (
 	// memoryLimit bounds the bodies and results of all calls in progress. It holds
 	// single calls at 12,000/s through a stall of 5 s.
 	memoryLimit = 384 << 20
+	// lookupMemoryLimit is the part of memoryLimit that the calls to /v1/lookups may hold. It fits two of the largest.
+	lookupMemoryLimit = memoryLimit / 4
 	// totalMemoryLimit bounds the connections and the calls together. The rest of the documented 2 GiB is for the SDK and for garbage.
 	totalMemoryLimit = 1400 << 20
 	// A call's bytes count callWeight times towards totalMemoryLimit, because the SDK copies each request.
@@ -62,6 +64,8 @@ type memoryBudget struct {
 	limit, reservedBytes int64
 	// exemptBytes is the sum of the reservations' exemptBytes.
 	exemptBytes int64
+	// lookupBytes is the part of reservedBytes whose reservations have isLookupBatch.
+	lookupBytes int64
 	// transfers holds each *reservation that waits for its caller, oldest first.
 	transfers list.List
 }
@@ -71,6 +75,8 @@ type reservation struct {
 	budget        *memoryBudget
 	writer        http.ResponseWriter
 	reservedBytes int64
+	// isLookupBatch may be set only while reservedBytes is 0.
+	isLookupBatch bool
 	// exemptBytes is set by exemptFromEviction.
 	exemptBytes int64
 	// headerSize and fieldCount are the results of measureHeader.
@@ -115,8 +121,12 @@ func (r *reservation) reserveBytes(byteCount int64) error {
 	if r.reservedBytes+byteCount > maxSmallReservation {
 		limit -= limit / headroomDivisor
 	}
-	for !r.isEvicted && b.reservedBytes+byteCount > limit {
-		oldest := b.evictOldest()
+	for !r.isEvicted {
+		exceedsLookupLimit := r.isLookupBatch && b.lookupBytes+byteCount > lookupMemoryLimit
+		if !exceedsLookupLimit && b.reservedBytes+byteCount <= limit {
+			break
+		}
+		oldest := b.evictOldest(exceedsLookupLimit)
 		if oldest == nil {
 			return errMemoryFull
 		}
@@ -125,10 +135,17 @@ func (r *reservation) reserveBytes(byteCount int64) error {
 	if r.isEvicted {
 		return os.ErrDeadlineExceeded
 	}
-	b.reservedBytes += byteCount
-	r.reservedBytes += byteCount
+	r.addBytesLocked(byteCount)
 	callBytes = b.reservedBytes
 	return nil
+}
+
+func (r *reservation) addBytesLocked(byteCount int64) {
+	r.budget.reservedBytes += byteCount
+	r.reservedBytes += byteCount
+	if r.isLookupBatch {
+		r.budget.lookupBytes += byteCount
+	}
 }
 
 func (b *memoryBudget) isAboveCeiling() bool {
@@ -150,9 +167,7 @@ func (b *memoryBudget) getReservedBytes() int64 {
 func (r *reservation) reserveMinimum(byteCount int64) {
 	r.budget.mutex.Lock()
 	defer r.budget.mutex.Unlock()
-	added := max(byteCount-r.reservedBytes, 0)
-	r.budget.reservedBytes += added
-	r.reservedBytes += added
+	r.addBytesLocked(max(byteCount-r.reservedBytes, 0))
 }
 
 // exemptFromEviction reports whether the call's response may be sent without being a transfer.
@@ -169,18 +184,21 @@ func (r *reservation) exemptFromEviction() bool {
 }
 
 // evictOldest returns nil, or a reservation on which the caller must call interruptTransfer.
-func (b *memoryBudget) evictOldest() *reservation {
-	if b.transfers.Len() == 0 {
-		return nil
+// If needsLookupBytes is set, it takes only one that has isLookupBatch.
+func (b *memoryBudget) evictOldest(needsLookupBytes bool) *reservation {
+	for element := b.transfers.Front(); element != nil; element = element.Next() {
+		oldest := element.Value.(*reservation)
+		if time.Since(oldest.transferStart) < minEvictionAge {
+			break
+		}
+		if oldest.isLookupBatch || !needsLookupBytes {
+			oldest.interruption.Add(1)
+			oldest.isEvicted = true
+			oldest.releaseLocked()
+			return oldest
+		}
 	}
-	oldest := b.transfers.Front().Value.(*reservation)
-	if time.Since(oldest.transferStart) < minEvictionAge {
-		return nil
-	}
-	oldest.interruption.Add(1)
-	oldest.isEvicted = true
-	oldest.releaseLocked()
-	return oldest
+	return nil
 }
 
 func (r *reservation) interruptTransfer() {
@@ -232,9 +250,9 @@ func (r *reservation) releaseBytes() {
 
 func (r *reservation) releaseLocked() {
 	r.endTransferLocked()
-	r.budget.reservedBytes -= r.reservedBytes
+	r.addBytesLocked(-r.reservedBytes)
 	r.budget.exemptBytes -= r.exemptBytes
-	r.reservedBytes, r.exemptBytes = 0, 0
+	r.exemptBytes = 0
 }
 
 // chargedWriter charges a response's bytes to its call, which may have uploaded far fewer.

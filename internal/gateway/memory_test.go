@@ -105,7 +105,7 @@ func TestEachHeaderFieldCountsTowardsTheMemoryLimit(t *testing.T) {
 func TestEvictionOfARefusedCallClosesItsHTTP1Connection(t *testing.T) {
 	response := serveRefusedCall(t, http.Header{}, func(budget *memoryBudget) {
 		budget.transfers.Front().Value.(*reservation).transferStart = time.Now().Add(-minEvictionAge)
-		budget.evictOldest().interruptTransfer()
+		budget.evictOldest(false).interruptTransfer()
 	})
 	if response.Code != http.StatusNotFound || response.Header().Get("Connection") != "close" {
 		t.Errorf("got status %d and headers %v, expected 404 and Connection: close", response.Code, response.Header())

@@ -87,7 +87,35 @@ func TestStalledCallsShareOneConnection(t *testing.T) {
 	})
 }
 
+// admissionStep is a call with its expected outcome.
+type admissionStep struct {
+	path, body       string
+	expectedStatus   int
+	expectedDuration time.Duration
+}
+
 func TestHTTP2BatchWaitsForThePermitsOfThePreviousOne(t *testing.T) {
+	batch := wrapBatch(validRequest, validRequest)
+	checkAdmissionSteps(t, []admissionStep{
+		{"/v1/sign-batch", batch, http.StatusOK, 0},
+		{"/v1/sign-batch", batch, http.StatusTooManyRequests, admission.RefusalAge},
+		{"/v1/sign", validRequest, http.StatusOK, 0},
+		{"/v1/sign-batch", batch, http.StatusTooManyRequests, admission.OverloadWait},
+	})
+}
+
+func TestBatchOfLookupsDelaysOnlyOtherBatchesOfLookups(t *testing.T) {
+	const lookups = `{"request_ids":["a","b"]}`
+	batch := wrapBatch(validRequest, validRequest)
+	checkAdmissionSteps(t, []admissionStep{
+		{"/v1/lookups", lookups, http.StatusOK, 0},
+		{"/v1/lookups", lookups, http.StatusTooManyRequests, admission.RefusalAge},
+		{"/v1/sign-batch", batch, http.StatusOK, 0},
+		{"/v1/sign-batch", batch, http.StatusTooManyRequests, admission.RefusalAge},
+	})
+}
+
+func checkAdmissionSteps(t *testing.T, steps []admissionStep) {
 	configuration, roots := writeCertificate(t)
 	certificates := newCertificateStore(configuration)
 	assert.RequireNoError(t, certificates.LoadCertificate())
@@ -106,17 +134,7 @@ func TestHTTP2BatchWaitsForThePermitsOfThePreviousOne(t *testing.T) {
 			server.Close()
 			time.Sleep(idleTimeout)
 		})
-		batch := wrapBatch(validRequest, validRequest)
-		for _, c := range []struct {
-			path, body       string
-			expectedStatus   int
-			expectedDuration time.Duration
-		}{
-			{"/v1/sign-batch", batch, http.StatusOK, 0},
-			{"/v1/sign-batch", batch, http.StatusTooManyRequests, admission.RefusalAge},
-			{"/v1/sign", validRequest, http.StatusOK, 0},
-			{"/v1/sign-batch", batch, http.StatusTooManyRequests, admission.OverloadWait},
-		} {
+		for _, c := range steps {
 			request := assert.RequireValue(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://127.0.0.1"+c.path, strings.NewReader(c.body)))
 			request.Header.Set("Authorization", "Bearer "+testToken)
 			startedAt := time.Now()

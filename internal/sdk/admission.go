@@ -124,8 +124,10 @@ type admission struct {
 	isRecovering bool
 	// envelopeCount envelopes are in flight.
 	envelopeCount int
-	// hasMessageBacklog is whether the messages of admitted lookups wait for the links. No read is admitted then.
+	// hasMessageBacklog is whether the messages of admitted lookups wait for the links. No call of classRead is admitted then.
 	hasMessageBacklog bool
+	// hasWriteMessageBacklog is the same without the messages of classRead, and stops classPrerequisite.
+	hasWriteMessageBacklog bool
 
 	// arrivalCost is the decaying sum of the costs of the small writes that had to wait for capacity.
 	arrivalCost float64
@@ -160,12 +162,16 @@ func (a *admission) getSpentCredits() float64 {
 	return a.getInFlight().getCost() + float64(a.envelopeCount*credit.EnvelopeCost)
 }
 
+func (a *admission) isBlockedByMessages(class callClass) bool {
+	return class == classRead && a.hasMessageBacklog || class == classPrerequisite && a.hasWriteMessageBacklog
+}
+
 // hasRoom ignores the size of the next call, so that none is refused for its own size.
 func (a *admission) hasRoom(now time.Time, class callClass) bool { return a.getRoom(now, class) > 0 }
 
 // getRoom returns the credits that class may still take. They are negative after a call that exceeded them.
 func (a *admission) getRoom(now time.Time, class callClass) float64 {
-	if a.grant.Limit == 0 || a.getInFlight().byteCount >= maxInFlightBytes || class.isReadOnly() && a.hasMessageBacklog {
+	if a.grant.Limit == 0 || a.getInFlight().byteCount >= maxInFlightBytes || a.isBlockedByMessages(class) {
 		return 0
 	}
 	queue, fractions := &a.queues[class], grantFractions[class]
@@ -206,7 +212,7 @@ func (a *admission) areReadsConfined() bool {
 // lacksCapacity reports whether the waiters of class wait for capacity, and not for the end of a stall or for a
 // larger grant. Reads that wait for the links or for the writes' part of the grant do, because it does not grow for them.
 func (a *admission) lacksCapacity(now time.Time, class callClass) bool {
-	isConfined := class.isReadOnly() && a.hasMessageBacklog || class == classRead && a.areReadsConfined()
+	isConfined := a.isBlockedByMessages(class) || class == classRead && a.areReadsConfined()
 	return !a.isRecovering && (a.grant.IsSaturated || isConfined && now.Sub(a.answeredAt) < maxAnswerGap)
 }
 

@@ -88,7 +88,7 @@ func (e *Engine) RunCall(ctx context.Context, kind protocol.EnvelopeKind, reques
 		kept, positions = deferPositions(requests, positions)
 		c := &call{ctx: ctx, kind: kind, arrivedAt: arrivedAt, sendDeadline: e.computeSendDeadline(ctx, arrivedAt), done: make(chan struct{}), results: results}
 		c.onArchiveWait = GetArchiveWaitCallback(ctx)
-		c.copyRequests(requests, kept, e.messages.estimateResponseSize(kind))
+		c.copyRequests(requests, kept, e.getMessageBudget(c.getClass()).estimateResponseSize(kind))
 		isSent, err := e.waitForCall(c, timeout.C)
 		if !isSent && isFirst {
 			return nil, err

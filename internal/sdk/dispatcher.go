@@ -183,7 +183,8 @@ func (d *dispatcher) applyRelease(now time.Time, released release) {
 // admitCalls passes the admitted calls to the batchers, and ends the refused ones.
 func (d *dispatcher) admitCalls(now time.Time) {
 	d.admission.grant, d.admission.isRecovering = d.getGrant(), d.isRecovering.Load()
-	d.admission.hasMessageBacklog = d.engine.messages.hasBacklog()
+	d.admission.hasWriteMessageBacklog = d.engine.messages.hasBacklog()
+	d.admission.hasMessageBacklog = d.admission.hasWriteMessageBacklog || d.engine.readMessages.hasBacklog()
 	withdrawn := d.withdrawn.takeCalls()
 	d.arrivedCount.Store(0)
 	for _, arrived := range d.arrived.takeCalls() {

@@ -51,11 +51,12 @@ type Engine struct {
 	dispatcher     *dispatcher
 	unorderedBytes [classCount]*semaphore.Weighted
 	oldCost        *semaphore.Weighted
-	messages       *messageBudget
-	allowances     allowanceQueries
-	submissions    submissionTable
-	readiness      readinessTracker
-	epoch          atomic.Pointer[epoch]
+	// readMessages is for classRead and messages for the other classes, so that no write waits behind the messages of a read.
+	messages, readMessages *messageBudget
+	allowances             allowanceQueries
+	submissions            submissionTable
+	readiness              readinessTracker
+	epoch                  atomic.Pointer[epoch]
 	// warnedAt holds when each party's invalid response was last logged. The goroutine of that party's connection owns it.
 	warnedAt [protocol.PartyCount]time.Time
 
@@ -73,14 +74,15 @@ func New(config Config) (*Engine, error) {
 	}
 	registry := prometheus.NewRegistry()
 	e := &Engine{
-		config:      config,
-		clusterID:   config.Genesis.ClusterID(),
-		identity:    identity,
-		metrics:     newMetrics(registry),
-		oldCost:     semaphore.NewWeighted(maxOldCost),
-		messages:    newMessageBudget(),
-		allowances:  allowanceQueries{slots: semaphore.NewWeighted(maxAllowanceQueries), waiting: make(map[string]*allowanceQuery)},
-		submissions: submissionTable{activity: make(chan struct{}, 1), byID: make(map[uint64]*submission)},
+		config:       config,
+		clusterID:    config.Genesis.ClusterID(),
+		identity:     identity,
+		metrics:      newMetrics(registry),
+		oldCost:      semaphore.NewWeighted(maxOldCost),
+		messages:     newMessageBudget(),
+		readMessages: newMessageBudget(),
+		allowances:   allowanceQueries{slots: semaphore.NewWeighted(maxAllowanceQueries), waiting: make(map[string]*allowanceQuery)},
+		submissions:  submissionTable{activity: make(chan struct{}, 1), byID: make(map[uint64]*submission)},
 	}
 	for class := range classCount {
 		e.unorderedBytes[class] = semaphore.NewWeighted(maxUnorderedBytes)

@@ -72,7 +72,7 @@ func (s *submission) resolveOwners(positions []uint32) {
 // readOwners reads the entries of positions from one party, and returns the requests whose
 // messages that has. It resolves the other positions in the background, so they delay none of those.
 func (s *submission) readOwners(positions []uint32) (complete []loggedRequest) {
-	release := s.engine.messages.reserveReads(s.ctx, len(positions))
+	release := s.getMessageBudget().reserveReads(s.ctx, len(positions))
 	if release == nil {
 		return nil
 	}
@@ -81,7 +81,7 @@ func (s *submission) readOwners(positions []uint32) (complete []loggedRequest) {
 	if proven == nil {
 		return nil
 	}
-	s.engine.messages.recordMessages(proven.messages)
+	s.getMessageBudget().recordMessages(proven.messages)
 	complete = make([]loggedRequest, 0, len(positions))
 	var incomplete []loggedRequest
 	var cancelled []uint32

@@ -41,6 +41,17 @@ func newMessageBudget() *messageBudget {
 	return b
 }
 
+func (e *Engine) getMessageBudget(class callClass) *messageBudget {
+	if class == classRead {
+		return e.readMessages
+	}
+	return e.messages
+}
+
+func (v *envelope) getMessageBudget() *messageBudget {
+	return v.engine.getMessageBudget(v.items[0].call.getClass())
+}
+
 // reserveReads returns nil if ctx ends.
 func (b *messageBudget) reserveReads(ctx context.Context, readCount int) (release func()) {
 	return b.reading.reserveBytes(ctx, int64(readCount)*max(b.expectedSize.Load(), minReadSize))

@@ -135,7 +135,7 @@ func (s *submission) runSigningTask(positions []uint32, holders protocol.PartySe
 		for _, position := range positions {
 			byteCount += int64(len(s.items[position].Message))
 		}
-		release := s.engine.messages.signing.reserveBytes(s.ctx, byteCount)
+		release := s.getMessageBudget().signing.reserveBytes(s.ctx, byteCount)
 		if release == nil {
 			return
 		}

@@ -35,7 +35,7 @@
 //
 // A batch needs a further permit for every two requests. It starts at once and takes them
 // afterwards, while the next batch waits. So an idle gateway delays no batch, and a single call
-// competes with at most one batch for each permit. A batch that succeeds quickly while another
+// competes with at most two batches for each permit, since batches of lookups have their own queue. A batch that succeeds quickly while another
 // lacks permits returns additional ones, because a gateway that shares its core sees a long run
 // queue at any load.
 //

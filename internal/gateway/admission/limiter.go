@@ -6,8 +6,6 @@ import (
 	"runtime/metrics"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -52,16 +50,13 @@ type Limiter struct {
 	delayedAt atomic.Pointer[time.Time]
 	overload  overloadClock
 	retries   retryPacer
-	// batchTurn is held from the start of a batch until its permits, whose number batchDebts carries, have been taken.
-	batchTurn  *semaphore.Weighted
-	batchDebts chan int
-	// hasBatchDebt is set while those permits are being taken.
-	hasBatchDebt atomic.Bool
+	// lookupBatches is separate so that a batch of payouts never waits for the turn of a batch of lookups.
+	batches, lookupBatches *batchQueue
 }
 
 // NewLimiter returns a Limiter whose IssuePermits must run while it has connections.
 func NewLimiter() *Limiter {
-	return &Limiter{permits: make(chan struct{}, maxPermits), demand: make(chan struct{}), batchTurn: semaphore.NewWeighted(1), batchDebts: make(chan int, 1)}
+	return &Limiter{permits: make(chan struct{}, maxPermits), demand: make(chan struct{}), batches: newBatchQueue(), lookupBatches: newBatchQueue()}
 }
 
 // IssuePermits issues the permits for spare CPU until ctx ends.
@@ -74,7 +69,8 @@ func countRunnable() int {
 }
 
 func (l *Limiter) issuePermits(ctx context.Context, countRunnable func() int) {
-	go l.collectBatchDebts(ctx)
+	go l.collectBatchDebts(ctx, l.batches)
+	go l.collectBatchDebts(ctx, l.lookupBatches)
 	for {
 		select {
 		case <-l.demand:
