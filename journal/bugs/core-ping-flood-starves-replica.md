@@ -20,6 +20,6 @@ A limit for each connection would have let 64 connections, or a new one, multipl
 
 **Cost.** None for 32 busy clients, which send 1,280 pings a second. A submitter's further requests wait behind its own excess pings.
 
-**Not covered.** A submitter's releases, refused jobs and invalid submissions still have no rate. They need its key, which three operators can revoke. A key query counts as one request at any size. Keepalives get no answer.
+**Not covered.** A submitter's releases, refused jobs and invalid submissions got that rate [later](refused-requests-have-no-rate.md). A key query counts as one request at any size. Keepalives get no answer.
 
 **Tests.** `TestUnpaidRequestsAreLimitedByRate` and `TestPingsOfAPeerAreLimitedByRate` fail without the fix. `TestAnonymousPingsHardlyDelayAnOperatorAndNoSubmitter` bounds its effect on the others.
