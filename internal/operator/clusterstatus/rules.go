@@ -42,7 +42,7 @@ func (c *Cluster) AssessReadiness(blockVersion uint8) *Readiness {
 		case report.IndexingOldUUIDs && blockVersion >= protocol.BlockVersion6:
 			*reason = "its replica is still indexing the UUIDs from before version 5; wait for that"
 			if count := report.Storage.Gap.EntryCount; count > 0 {
-				*reason = fmt.Sprintf("its replica is still indexing old UUIDs, and has no copy of entries among the first %d; if they include requests from before version 5, restore them or their ID lists to an archive", count)
+				*reason = fmt.Sprintf("its replica is still indexing old UUIDs, and has no copy of entries among the first %d; if they include requests from before version 5, restore them or their ID lists to each party's archive", count)
 			}
 		case report.SignerCount == 0:
 			*reason = "no signer is connected to its replica, so the version of its signers is unknown"

@@ -51,7 +51,7 @@ func TestReadinessNamesEachPartyAndItsReason(t *testing.T) {
 func TestReadinessNamesLostEntries(t *testing.T) {
 	cluster := newClusterWithRules(protocol.BlockVersion5)
 	cluster[0].Report.IndexingOldUUIDs, cluster[0].Report.Storage.Gap.EntryCount = true, 1<<20
-	const expected = "has no copy of entries among the first 1048576; if they include requests from before version 5, restore"
+	const expected = "has no copy of entries among the first 1048576; if they include requests from before version 5, restore them or their ID lists to each party's archive"
 	if text := cluster.AssessReadiness(protocol.BlockVersion6).Describe(protocol.AllParties); !strings.Contains(text, expected) {
 		t.Errorf("the reason is %q, expected %q", text, expected)
 	}
