@@ -233,3 +233,13 @@ groups:
         annotations:
           summary: "The monitor on {{ $labels.instance }} reports {{ $labels.kind }}."
           runbook: no-quorum
+      - alert: CustodyMonitorAlertsAlternate
+        # CustodyLogNotVerified times each kind separately, and covers one that lasts for 3m.
+        expr: >-
+          max without (kind) (custody_monitor_alert{kind!~"fork|unknown_payout"}) == 1
+          unless ignoring (kind) min_over_time(custody_monitor_alert[3m]) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The monitor on {{ $labels.instance }} keeps reporting alerts of changing kinds."
+          runbook: no-quorum

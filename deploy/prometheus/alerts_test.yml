@@ -251,6 +251,19 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, kind: frozen, severity: warning}
             exp_annotations: {summary: "The monitor on a reports frozen.", runbook: no-quorum}
+      - {alertname: CustodyMonitorAlertsAlternate, eval_time: 27m}
+  - interval: 1m
+    input_series:
+      - {series: 'custody_monitor_alert{instance="a", kind="frozen"}', values: 0x20 1 1 0 0 1 1 0 0 1 1}
+      - {series: 'custody_monitor_alert{instance="a", kind="unverified"}', values: 0x20 0 0 1 1 0 0 1 1 0 0}
+    alert_rule_test:
+      - {alertname: CustodyMonitorAlertsAlternate, eval_time: 20m}
+      - {alertname: CustodyLogNotVerified, eval_time: 27m}
+      - alertname: CustodyMonitorAlertsAlternate
+        eval_time: 27m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "The monitor on a keeps reporting alerts of changing kinds.", runbook: no-quorum}
   - interval: 1m
     input_series:
       - {series: 'custody_monitor_passes_total{instance="a"}', values: 0+60x20 1200x30}
