@@ -54,6 +54,10 @@ func (v *validator) checkRow(r *checkedRow) {
 	if r.payout, r.problems = v.parsePayout(&r.row, &r.amounts); r.problems != nil {
 		return
 	}
+	if v.isRepeatedHeader(&r.row) {
+		r.problems = []*RowError{{Line: r.line, Cause: errRepeatedHeader}}
+		return
+	}
 	message, err := r.payout.BuildRecord()
 	if len(message) > client.MaxMessageSize {
 		err = fmt.Errorf("message would have %d bytes, the limit is %d; shorten the reference or the beneficiary", len(message), client.MaxMessageSize)

@@ -22,8 +22,9 @@ const (
 )
 
 var (
-	fieldSeparators = []rune{',', ';', '\t', '|'}
-	errTotalsRow    = errors.New("row is a totals row, not a payout; delete it, and state the totals with --expect-total")
+	fieldSeparators   = []rune{',', ';', '\t', '|'}
+	errTotalsRow      = errors.New("row is a totals row, not a payout; delete it, and state the totals with --expect-total")
+	errRepeatedHeader = errors.New("row repeats the header; delete it")
 )
 
 // csvReader reads the rows below a header.
@@ -227,6 +228,13 @@ func (l *layout) buildRow(line int, record []recordCell) row {
 		result.size += len(record[i].text) + 1
 	}
 	return result
+}
+
+// isRepeatedHeader reports whether each cell that a user's profile reads is one of its column names.
+// Such a row is a valid payout if the profile's amount is a constant.
+func (l *layout) isRepeatedHeader(r *row) bool {
+	isValue := func(c cell) bool { return c.column != nil && l.profile.findColumn(c.value) < 0 }
+	return r.record != nil && !l.profile.isStandard && !slices.ContainsFunc(r.cells[:len(l.profile.columns)], isValue)
 }
 
 // checkRecord returns an error, and its column or 0, unless record is one payout row.

@@ -83,3 +83,14 @@ func TestTrailingSeparatorOfTheHeaderDoesNotHideRowsInQuotes(t *testing.T) {
 	// This note has too few separators for a row of its file, in which every line ends with one.
 	checkRowCount(t, profile+"'EUR'", "ID,Amount,Payee,Note,\nT-1,1.00,A,\"Flat 2, 1 Main St,\nLeeds, UK\",\n", 1)
 }
+
+func TestRepeatedHeaderIsNoPayout(t *testing.T) {
+	const profile = "version = 1\nignore = ['Page 1']\n[fields]\nrequest_id = 'claim-{Claim}'\nkey_id = 'k'\namount = '25.00'\ncurrency = 'EUR'\n" +
+		"beneficiary = 'Acme'\naccount = '" + germanIBAN + "'\nreference = '{Customer}'\n"
+	const format = "Claim,Customer,Page 1\n1001,Alpha,\n%s\n1002,Beta,\n"
+	for _, line := range []string{"Claim,Customer,Page 1", "Claim,Customer,Page 2", "\ufeffClaim,Customer,", `"CLAIM", customer ,`, "Customer,Claim,"} {
+		_, err := readWithProfile(t, profile, fmt.Sprintf(format, line))
+		assert.CheckErrorText(t, err, "line 3: row repeats the header")
+	}
+	checkRowCount(t, profile, fmt.Sprintf(format, "1003,Customer,"), 3)
+}
