@@ -3,6 +3,7 @@ package languages
 import (
 	"bytes"
 	"crypto/ed25519"
+	"encoding/json"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -44,6 +45,37 @@ func checkApprovals(t *testing.T, driven driver, running *cluster.Cluster) {
 	tree = assert.RequireValue(approval.NewTree([][32]byte{approval.HashMessage(prepared[0].Payout.Message)}))
 	input.Approvals = []*client.Approval{approval.Sign(key, running.Genesis.ClusterID(), time.Now().Add(time.Hour), tree)}
 	checkFirstPayout(t, driven, input, private, replacement)
+	checkRefusedFirstPayout(t, driven, input, newPayoutCall("approved-1", "Eve"), replacement)
+}
+
+// checkRefusedFirstPayout passes a first that differs from the logged payout. Its refusal must be reported unless the
+// receipt of replacement has replaced, which the gateway omits if the logged payout is archived.
+func checkRefusedFirstPayout(t *testing.T, driven driver, input script, first, replacement call) {
+	replacement.FirstPayout = first.Payout
+	input.Calls = []call{replacement}
+	checkOutcomes(t, driven.runScript(t, input), `"replaced"`)
+
+	proxy := httputil.NewSingleHostReverseProxy(assert.RequireValue(url.Parse(input.URLs[0])))
+	proxy.ModifyResponse = func(response *http.Response) error {
+		defer response.Body.Close()
+		var body map[string][]map[string]map[string]json.RawMessage
+		if err := json.NewDecoder(response.Body).Decode(&body); err != nil {
+			return err
+		}
+		for _, result := range body["results"] {
+			delete(result["receipt"], "replaced")
+		}
+		changed, err := json.Marshal(body)
+		response.Body = io.NopCloser(bytes.NewReader(changed))
+		response.Header.Del("Content-Length")
+		return err
+	}
+	server := httptest.NewServer(proxy)
+	t.Cleanup(server.Close)
+	input.URLs = []string{server.URL}
+	outcomes := driven.runScript(t, input)
+	checkOutcomes(t, outcomes, "unavailable:")
+	checkOutcomes(t, outcomes, "the receipt lacks replaced, because the first payout got request_id_conflict")
 }
 
 // checkFirstPayout expects first in each HTTP call that has one of its replacements, retries included, because the gateway has

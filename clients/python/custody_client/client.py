@@ -35,6 +35,13 @@ def _encode_replacement(first_payout: Mapping[str, object], payout: Mapping[str,
     return f"{_encode_json(first_payout)},{_encode_json(payout)}"
 
 
+def _merge_results(first: Result | CustodyError, last: Result | CustodyError) -> Result | CustodyError:
+    """Returns last. A receipt that lacks replaced gets the error in first as first_payout_error, which fails its check."""
+    if isinstance(first, CustodyError) and isinstance(last, dict) and not last.get("replaced"):
+        return cast(Result, {**last, "first_payout_error": str(first)})
+    return last
+
+
 class CustodyClient:
     """Calls a gateway. Share one client: it merges concurrent calls into batches, and retries each with the same ID.
 
@@ -71,14 +78,15 @@ class CustodyClient:
         approvals_member = f',"approvals":{json.dumps(list(approvals))}' if approvals else ""
 
         def create_batcher(path: str, list_name: str, result_name: str, other_members: str = "", temporary_code: str | None = None, element_count: int = 1) -> Batcher[Result]:
-            """Each request has element_count elements of the list, and gets the result of the last one."""
+            """Each request has element_count elements of the list: one, or a first payout and its replacement."""
 
             def send_batch(gateway_index: int, requests: list[bytes]) -> list[Result | CustodyError]:
                 response = transport.send_call(gateway_index, path, b'{"%b":[%b]%b}' % (list_name.encode(), b",".join(requests), other_members.encode()))
                 results = cast(dict[str, list[dict[str, Result]]], response)["results"]
                 if len(results) != element_count * len(requests):
                     raise CustodyError("unavailable", f"the response has {len(results)} results, expected {element_count * len(requests)}")
-                return [result.get(result_name) or parse_problem(result.get("error"), "a result is malformed") for result in results[element_count - 1 :: element_count]]
+                parsed = [result.get(result_name) or parse_problem(result.get("error"), "a result is malformed") for result in results]
+                return parsed if element_count == 1 else [_merge_results(first, last) for first, last in zip(parsed[::2], parsed[1::2], strict=True)]
 
             return Batcher(replace(options, max_batch_size=MAX_BATCH_SIZE // element_count, temporary_code=temporary_code), True, send_batch)
 
@@ -99,6 +107,9 @@ class CustodyClient:
         requested = dict(payout)  # The caller may change payout before the answer arrives.
 
         def check_receipt(receipt: Receipt) -> None:
+            # The replacement is logged, so the code must be "unavailable" and not that of the first payout.
+            first_error = receipt.get("first_payout_error")
+            check_condition(first_error is None, f"the receipt lacks replaced, because the first payout got {first_error}")
             verified = self._check_answer(receipt, {"request_id": requested.get("request_id"), "key_id": requested.get("key_id")}, "instruction")
             record = verified.payout if verified else None
             if record is None:

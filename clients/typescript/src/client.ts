@@ -1,6 +1,7 @@
 import { encodeBase64, readRecord } from "../../../examples/receipt-verifier.mjs";
 import { Batcher, type BatcherOptions, Gateways } from "./batcher.js";
 import { comparePayout } from "./comparison.js";
+import { CustodyError } from "./errors.js";
 import { parseProblem, type Problem, Transport } from "./transport.js";
 import type { Approval, CancelResult, Key, Payout, Receipt } from "./types.js";
 import type { Verified, Verifier } from "./verifier.js";
@@ -49,6 +50,12 @@ function encodeReplacement(firstPayout: Payout, payout: Payout): string {
   return `${encodeJSON(firstPayout)},${encodeJSON(payout)}`;
 }
 
+/** Returns last. A receipt that lacks replaced gets the error in first as first_payout_error, which fails its check. */
+function mergeResults<Result>(first: unknown, last: Result): Result {
+  if (!(first instanceof CustodyError) || last instanceof CustodyError || (last as Receipt).replaced) return last;
+  return { ...last, first_payout_error: first.message };
+}
+
 /**
  * fetch removes the segments "." and ".." from a path, even if they are escaped. The gateway decodes the slash before them.
  * A proxy can turn the path of the ID a//b into that of a/b, so the query repeats an ID with a slash.
@@ -80,13 +87,14 @@ export class CustodyClient {
     const urls = typeof url === "string" ? [url] : url, transport = new Transport(urls, token);
     const options: BatcherOptions = { gateways: new Gateways(urls.length), maxBatchSize, retryTimeoutMS, maxConcurrentCalls, maxPendingRequests };
     const approvalsMember = approvals.length > 0 ? `,"approvals":${JSON.stringify(approvals)}` : "";
-    // Each request has elementCount elements of the list, and gets the result of the last one.
+    // Each request has elementCount elements of the list: one, or a first payout and its replacement.
     const createBatcher = <Result>(path: string, listName: string, resultName: string, otherMembers = "", temporaryCode?: string, elementCount = 1) => new Batcher<Result>({
       ...options, maxBatchSize: maxBatchSize / elementCount, temporaryCode,
     }, true, async (gatewayIndex, requests) => {
       const { results } = await transport.sendCall<{ results: ({ error?: Problem } & Record<string, Result>)[] }>(gatewayIndex, path, `{"${listName}":[${requests.join()}]${otherMembers}}`);
       if (results.length !== elementCount * requests.length) throw new Error(`the response has ${results.length} results, expected ${elementCount * requests.length}`);
-      return results.filter((_, position) => (position + 1) % elementCount === 0).map((result) => result[resultName] ?? parseProblem(result.error, "a result is malformed"));
+      const parsed = results.map((result) => result[resultName] ?? parseProblem(result.error, "a result is malformed"));
+      return elementCount === 1 ? parsed : parsed.filter((_, position) => position % 2 === 1).map((last, index) => mergeResults(parsed[2 * index], last));
     });
     this.verifier = verifier;
     this.payouts = createBatcher("/v1/payouts", "payouts", "receipt", approvalsMember);
@@ -107,6 +115,8 @@ export class CustodyClient {
     // Array.prototype.map passes an index as the second argument.
     const hasFirst = typeof firstPayout === "object" && firstPayout !== null;
     return (hasFirst ? this.replacements : this.payouts).submitRequest(() => (hasFirst ? encodeReplacement(firstPayout, payout) : encodeJSON(payout)), async (receipt, text) => {
+      // The replacement is logged, so the code must be `unavailable` and not that of the first payout.
+      if ("first_payout_error" in receipt) throw new Error(`the receipt lacks replaced, because the first payout got ${String(receipt.first_payout_error)}`);
       // The caller may have changed payout meanwhile.
       const requested = (hasFirst ? (JSON.parse(`[${text}]`) as unknown[])[1] : JSON.parse(text)) as Record<string, unknown>;
       const verified = await this.checkReceipt(receipt, requested.request_id, receipt.key_id === requested.key_id && receipt.instruction !== undefined);
