@@ -3,12 +3,16 @@ package storage
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"os"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/replica/storage/bucket"
+	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/suite"
 )
 
 // slowBucket adds readDelay to each read.
@@ -119,4 +123,37 @@ func TestAbandonedFetchesAreBounded(t *testing.T) {
 		time.Sleep(openingFetchLifetime)
 		requireCounts(0, 0)
 	})
+}
+
+// The bucket's delay stands for the time in which all sources deny a message. The jobs of one call repeat the fetch for 9 s.
+func TestRepeatedFetchRulesOutManyLostMessages(t *testing.T) {
+	t.Parallel()
+	const readDelay, jobTimeout, retryDelay, callTimeout = 100 * time.Millisecond, time.Second, 250 * time.Millisecond, 9 * time.Second
+	chain := getAgedChain()
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		s := newAgedStore(t, chain)
+		assert.RequireNoError(t, os.Remove(getSegmentPath(s.bucket.directory, "", 0)))
+		s.options.Archive.Bucket = slowBucket{s.bucket, readDelay}
+		s.reopen(nil)
+		checkRuledOut := func(indexCount int) error {
+			indexes := make([]uint64, indexCount)
+			for i := range indexes {
+				indexes[i] = s.GetSize() - 1 - uint64(i)
+			}
+			for startedAt := time.Now(); time.Since(startedAt) < callTimeout; time.Sleep(retryDelay) {
+				ctx, cancel := context.WithTimeout(t.Context(), jobTimeout)
+				_, isPending := s.FetchOpenings(ctx, indexes)
+				cancel()
+				if !isPending {
+					return nil
+				}
+			}
+			return fmt.Errorf("%d lost messages are pending after %s, expected a conclusive result", indexCount, callTimeout)
+		}
+		assert.RequireNoError(t, checkRuledOut(50))
+		failure = checkRuledOut(256)
+		time.Sleep(openingFetchLifetime)
+	})
+	suite.ExpectFailure(t, suite.KnownBug{Name: "many-lost-messages-stay-unavailable"}, func() error { return failure })
 }
