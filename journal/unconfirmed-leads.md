@@ -75,6 +75,12 @@ After the release `de5420b3`, models listed what they had only read in the code,
 | payout files | A row without a scheme is sent if its lookup answers `archived`, although the logged payout may be private. | Reproduced, and [fixed](bugs/clear-row-sent-for-archived-id.md). |
 | payout files | Without `--policy`, another cluster's withheld receipt can become `replaced`. | Reproduced in a unit test, and [fixed](bugs/foreign-withheld-receipt-as-replaced.md). |
 | operators | After an acknowledged loss of entries, the gate for planned work may overlook a joiner's later missing blocks. | Reproduced in a unit test, and [fixed](bugs/planned-work-overlooks-later-blocks.md). |
+| unpaid work | One submitter sends valid envelopes at twice the rate of the parties' links. | Seen on real processes, as the control of [another bug](bugs/early-releases-raise-grants.md): 36% of another submitter's payouts were refused. It is a flood of the link, which no replica can stop, and has no test. |
+| bank | A recovery looks up each returned payout that the ledger lacks, one at a time. | 30,000 took 41 s without a network delay. By calculation, 100,000 take 50 minutes at 30 ms. Not fixed. |
+| bank | A backup whose only batch was written without a quorum may drop the mark of an ID that resembles the import. | **Not tried.** It also needs a second restore that skips the returns. |
+| archive | After an overload of archived lookups, abandoned reads delay single lookups by up to 4 s. | Seen once, against 0.6 s before a party continued its reads. Not fixed. |
+| alerts | Fetching data again raises `CustodyStoreDamaged`, and `CustodySlowSigner` fired once for healthy parties on a very busy host. | The replica cannot tell the first from a loss, and the manual says so. The second was not isolated. |
+| latency | Three calls took 2.0 to 2.4 s at an epoch switch, on cores that were 90% busy. | Seen once, and not traced. |
 | tests | The rolling upgrade and the rejoin failed, and a replica vanished. | [See below.](#failures-whose-errors-were-lost) |
 
 ## The panics in `Apply`
