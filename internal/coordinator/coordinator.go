@@ -132,13 +132,6 @@ func (c *Coordinator) SetUnresponsive(unresponsive protocol.PartySet) {
 	})
 }
 
-// SetBacklogged limits the hedges while work waits for the parties' capacity.
-func (c *Coordinator) SetBacklogged(isBacklogged bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.scheduler.SetBacklogged(isBacklogged)
-}
-
 // GetPartyStatus reports whether the party is avoided after a fault, and how many
 // of its results were invalid.
 func (c *Coordinator) GetPartyStatus(id protocol.PartyID) (slow bool, invalidShares uint64) {

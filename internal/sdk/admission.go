@@ -216,14 +216,6 @@ func (a *admission) lacksCapacity(now time.Time, class callClass) bool {
 	return !a.isRecovering && (a.grant.IsSaturated || isConfined && now.Sub(a.answeredAt) < maxAnswerGap)
 }
 
-// isBacklogged reports whether writes wait for the cluster's capacity.
-func (a *admission) isBacklogged(now time.Time) bool {
-	return slices.ContainsFunc([]callClass{classWrite, classLargeWrite}, func(class callClass) bool {
-		queue := &a.queues[class]
-		return queue.waiters.Len() > 0 && a.lacksCapacity(now, class) || a.isOverloaded(now, queue)
-	})
-}
-
 // isAnswering reports whether the cluster has answered within the promised latency, so that calls wait only for earlier ones.
 func (a *admission) isAnswering(now time.Time) bool {
 	return a.grant.Limit > 0 && now.Sub(a.answeredAt) < health.ResponseTimeout

@@ -81,8 +81,6 @@ type dispatcher struct {
 	isListening atomic.Bool
 	// isRecovering is passed on to the admission.
 	isRecovering atomic.Bool
-	// isBacklogged is whether writes wait for the cluster's capacity.
-	isBacklogged atomic.Bool
 	// hasWaiters is whether calls wait for admission.
 	hasWaiters atomic.Bool
 	// demandedCost is the cost of the calls that are in flight or wait.
@@ -211,7 +209,6 @@ func (d *dispatcher) admitCalls(now time.Time) {
 			decided.refuseCall(timeoutErr)
 		}
 	}
-	d.isBacklogged.Store(d.admission.isBacklogged(now))
 	d.isExcessive.Store(d.admission.isExcessive())
 	inFlight, waiting := d.admission.getInFlight(), d.admission.getWaiting()
 	d.hasWaiters.Store(waiting.requestCount > 0)

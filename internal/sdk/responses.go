@@ -157,7 +157,6 @@ func (e *Engine) monitorParties() {
 			pingedAt = now
 			current.connections.sendPings(now)
 		}
-		current.coordinator.SetBacklogged(e.dispatcher.isBacklogged.Load())
 		recipients := current.connections.listEnvelopeRecipients()
 		hasAbandonedCall := e.submissions.hasAbandonedCall.Swap(false)
 		open := e.submissions.listSubmissions()

@@ -35,9 +35,6 @@
 // budget, a session is replaced only if it is overdue, or waits for a party that is excluded or has been
 // unavailable or late for a while. The age at which it is overdue grows with the debt, up to a bound.
 //
-// While calls wait for the parties' capacity (see Scheduler.SetBacklogged), there is no budget, and a late
-// party keeps its sessions until each is overdue. Each hedge would then cause the refusal of as many payouts.
-//
 // If only one faulty party is known, a hedge may pick the second. So the scheduler starts enough
 // sessions that one avoids any second faulty party: three for a payout key with seven holders, five
 // with six holders, and six for the log key. These extra sessions have a budget of their own.

@@ -30,12 +30,7 @@ type hedgeBudget struct {
 	// recentCost and recentCount are the decaying sums of the first sessions' costs and number, as of updatedAt.
 	recentCost, recentCount float64
 	updatedAt               time.Time
-	// isBacklogged suspends both shares.
-	isBacklogged bool
 }
-
-// SetBacklogged states whether work waits for the parties' capacity. An extra session then displaces a first one.
-func (s *Scheduler) SetBacklogged(isBacklogged bool) { s.budget.isBacklogged = isBacklogged }
 
 func (b *hedgeBudget) getBurst() float64 { return minBurst + b.recentCost }
 
@@ -54,7 +49,7 @@ func (b *hedgeBudget) computeCharge(task *Task) float64 {
 
 // chargeGuard reports whether the budget allows another session of task against a second faulty party.
 func (b *hedgeBudget) chargeGuard(task *Task) bool {
-	if b.isBacklogged || max(b.guardDebt, b.hedgeDebt) >= b.getBurst() {
+	if max(b.guardDebt, b.hedgeDebt) >= b.getBurst() {
 		return false
 	}
 	b.guardDebt += b.computeCharge(task)
@@ -69,7 +64,7 @@ func (s *Scheduler) chargeHedge(now time.Time, task *Task) bool {
 	mayFinish := func(session *Session) bool {
 		return session.pendingSigners&s.assessment.failed == 0 && session.getAge(now) <= overdueAge
 	}
-	if (debtFactor >= 1 || s.budget.isBacklogged) && slices.ContainsFunc(task.sessions, mayFinish) {
+	if debtFactor >= 1 && slices.ContainsFunc(task.sessions, mayFinish) {
 		return false
 	}
 	s.budget.hedgeDebt += s.budget.computeCharge(task)

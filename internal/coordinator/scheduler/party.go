@@ -187,8 +187,7 @@ type assessment struct {
 	// that get it first. Each has five members if five parties are available.
 	usable, preferred protocol.PartySet
 	// failing holds the parties that are excluded or unavailable, or have a job that is twice as old as slack.
-	// failed holds the excluded ones, and those whose absence or job is also older than maxDebtAge. In a backlog,
-	// each party has such a job now and then, so only an absence counts.
+	// failed holds the excluded ones, and those whose absence or job is also older than maxDebtAge.
 	failed, failing protocol.PartySet
 }
 
@@ -216,7 +215,7 @@ func (s *Scheduler) inspectParties(now time.Time) {
 		}
 	}
 	for _, id := range usable.ListMembers() {
-		if oldestAges[id-1] > max(2*slack, maxDebtAge) && !s.budget.isBacklogged {
+		if oldestAges[id-1] > max(2*slack, maxDebtAge) {
 			failed = failed.With(id)
 		}
 		if oldestAges[id-1] > 2*slack {
