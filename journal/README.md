@@ -176,6 +176,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Rehearsing an evening cutoff](rehearsal.md)
 - [A file of ten million payouts](large-files.md)
 - [The release's figures, run by run](release-figures.md)
+- [Busy hosts, against the release](busy-hosts-against-the-release.md)
 - [Figures of earlier builds](earlier-figures.md)
 - [Rehearsing 100,000 private payouts a second](target-rehearsal.md)
 - [Where the time goes](where-the-time-goes.md)
