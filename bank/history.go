@@ -178,7 +178,9 @@ func (l *Ledger) compareHistoryHash(options *AcceptOptions) (returnMarks, error)
 // and HasNoHistoryHash of options, and writes nothing. Until Close, ReadReturnFile then takes returns without the exported InstrId.
 func (l *Ledger) CheckHistory(options AcceptOptions) error {
 	err := l.verifyBatches(options.LastBatch)
-	if err == nil {
+	if err == nil && options.LastBatch < l.lastBooked {
+		err = fmt.Errorf("--last-batch is %d, but an earlier run stated that batch %d is booked, so pass the payment system's current one", options.LastBatch, l.lastBooked)
+	} else if err == nil {
 		_, err = l.compareHistoryHash(&options)
 	}
 	l.isHistoryChecked = err == nil

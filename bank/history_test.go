@@ -215,3 +215,14 @@ func TestSuccessorWithChangedKeysStopsOlderBackups(t *testing.T) {
 		t.Errorf("the backup's error is %v, expected ErrDamaged", err)
 	}
 }
+
+func TestCheckHistoryRefusesAnOutdatedLastBatch(t *testing.T) {
+	b := newService(t).createBank(t, ownBank, ownKeys)
+	assert.RequireValue(b.acceptExactly(AcceptOptions{}, b.signPayout("first")))
+	current := AcceptOptions{LastBatch: 1, HistoryHash: b.getHistoryHash(1)}
+	assert.RequireValue(b.acceptExactly(current, b.signPayout("second")))
+	assert.RequireNoError(t, b.useLedger(func(ledger *Ledger) error {
+		assert.CheckErrorText(t, ledger.CheckHistory(AcceptOptions{}), "stated that batch 1 is booked")
+		return ledger.CheckHistory(current)
+	}))
+}

@@ -9,7 +9,7 @@ It returned January's payout. The recovery later repeated that stored return by 
 
 **Cause.** Such a return proves its payout only if no other one fits, and the command did not check that the ledger had all booked batches.
 
-**Fix.** A file with such a return needs `--last-batch` and `--history-hash`, which are checked as for `accept`. The marks are not, because a recovery may repeat its returns from the file.
+**Fix.** A file with such a return needs `--last-batch` and `--history-hash`, which are checked as for `accept`. A number below one that a run has stated is refused, so that a constant cannot stay in a job (`TestCheckHistoryRefusesAnOutdatedLastBatch`). The marks are not checked, because a recovery may repeat its returns from the file.
 A warning in the later error about the rollback was rejected, since nothing would enforce it.
 
 **Cost.** A bank's job for such files needs two more options. Scripts that read such a file must be adapted in the same way, and so were the two tests that do.
