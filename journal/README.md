@@ -193,6 +193,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Final check with derived keys, approvals and joiners](final-check-derived-keys.md)
 - [Final check with power loss, archives and an upgrade](final-check-power-loss.md)
 - [Final check of the release](final-check-release.md)
+- [Final check with version 6](final-check-version-6.md)
 - [Review of consensus with a stable leader](review-consensus.md)
 - [Model review of the membership protocol](review-membership.md)
 - [Review of the payment path](review-payments.md)
